@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/client"
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 // deaf is a network on which no media gets through yet.
@@ -32,11 +31,9 @@ func greetTooSoon(t *testing.T, s *school, room string) {
 	for ann.Leave(); ann.Status() != client.Closed; time.Sleep(10 * time.Millisecond) {
 		ann.Poll(client.Now())
 	}
-	knownbug.Tolerate(t, "greeting-loses-its-start", func(t testing.TB) {
-		aide.mu.Lock()
-		defer aide.mu.Unlock()
-		if events := strings.Join(aide.events, "\n"); strings.Contains(events, `{"member":"ann","name":"Ann","role":"student","muted":false,"waiting":false}`) {
-			t.Error("she is listed like one who can hear:", events)
-		}
-	})
+	aide.mu.Lock()
+	events := strings.Join(aide.events, "\n")
+	if aide.mu.Unlock(); strings.Contains(events, `"member":"ann"`) {
+		t.Error("she is listed, and cannot hear:", events)
+	}
 }

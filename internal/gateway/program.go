@@ -62,8 +62,9 @@ type program struct {
 	halfSample []byte
 
 	// These belong to the goroutine that tells.
-	ears  map[speaker]*ear
-	frame []byte
+	ears   map[speaker]*ear
+	frame  []byte
+	listed []client.Person
 }
 
 func (g *Gateway) serveProgram(w http.ResponseWriter, r *http.Request) {
@@ -228,7 +229,11 @@ func (p *program) followRoster(roster []client.Person) {
 			p.lesson.SetTrackState(client.TrackState{VideoMuted: true})
 		}
 	}
-	if p.tell(peopleEvent(roster)); dropped > 0 {
+	// A greeting must not begin before it can be heard. One who connects again stays listed.
+	p.listed = slices.DeleteFunc(slices.Clone(roster), func(other client.Person) bool {
+		return other.Connecting && !slices.ContainsFunc(p.listed, func(known client.Person) bool { return known.Member == other.Member })
+	})
+	if p.tell(peopleEvent(p.listed)); dropped > 0 {
 		p.tell(clearedEvent(dropped))
 	}
 }

@@ -38,7 +38,7 @@ const keepsReporting = () => "jitterBufferTarget" in (platform.webrtc.RTCRtpRece
 export function features(transforms) {
   const [{ page, native }, sendsAV1, red] = [platform, hasCodec("RTCRtpSender", "video/AV1"), playsRED()];
   const able = {
-    adaptive: true, says_all: true, messages: true, denials: true, more_sources: true, aes_cm: native?.aesCM, playout_delay: native,
+    adaptive: true, says_all: true, messages: true, denials: true, more_sources: true, aes_cm: native?.aesCM, playout_delay: native, fresh_lines: native?.keepsSinks,
     red, copies: transforms || (native && red), strips_red: transforms && !red, reports: USES_LIBWEBRTC_SESSIONS && keepsReporting(),
     av1: hasCodec("RTCRtpReceiver", "video/AV1"),
     // A camera keeps its encoder busy all the time, and AV1's has been measured only on a computer. See journal/av1-cameras.md.

@@ -21,6 +21,7 @@
  * @typedef {object} NativeTraits
  * @property {boolean} aesCM it may lack AES-GCM
  * @property {boolean} setsParameters a sender's size and rate can be changed
+ * @property {boolean} keepsSinks a program's sink hangs on a receiver, and gets whoever that carries next
  * @property {(bytes: Uint8Array) => Uint8Array} inflate
  */
 

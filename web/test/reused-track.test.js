@@ -1,27 +1,18 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { StreamSeat } from "../sdk/native/seat.js";
-import { runOn } from "../sdk/platform.js";
-import { certainBug } from "./lib/known-bug.js";
+import { nodeClient } from "./lib/clients.js";
+import { clusterFor } from "./lib/fixtures.js";
+import { until } from "./lib/support.js";
 
-runOn({ webrtc: /** @type {any} */ ({ MediaStream: class {} }) });
-
-/** What a program is given as a member's voice, from the receiver of an m-line. @param {string} member @param {object} receiver */
-function voiceOf(member, receiver) {
-  const seat = new StreamSeat(false, () => {}, () => {});
-  const entry = /** @type {any} */ ({ member, role: "student", tracks: [{ id: "microphone", source: "microphone", sending: true }] });
-  seat.identify(entry);
-  seat.describe(entry, 0);
-  seat.receive(/** @type {any} */ ({ microphone: [receiver] }), { loss: 0 });
-  const { track } = seat.person.tracks.microphone;
-  seat.clear();
-  return track;
-}
-
-const receiver = { track: { kind: "audio" }, getSynchronizationSources: () => [] };
-const [anns, bobs] = ["ann", "bob"].map((member) => voiceOf(member, receiver));
-assert.ok(anns && bobs);
-
-test("the track of someone who has left does not carry the next person", certainBug("node-hears-one-child-as-another", () => {
-  assert.notEqual(anns, bobs);
-}));
+test("in Node.js, the track of someone who has left does not carry the next person", async (t) => {
+  const { members } = await (await clusterFor(t)).room({}, {}, {});
+  const listener = await nodeClient(t, members[0]);
+  /** @type {() => Promise<string[][]>} */
+  const voices = () => listener.call("probe", "voices");
+  for (const member of members.slice(1)) {
+    const speaker = await nodeClient(t, member);
+    await until(`${member.id}'s voice`, voices, (given) => given.flat().includes(member.id));
+    await speaker.call("lesson", "leave");
+  }
+  assert.deepEqual((await voices()).filter((ids) => ids.length > 1), []);
+});

@@ -115,6 +115,19 @@ func TestAnAssistantIsShownAndOnlyItsVoiceIsOffered(t *testing.T) {
 	}
 }
 
+func TestOnlyAnAssistantIsToldWhoCannotHearYet(t *testing.T) {
+	c := newClass(t, room.Rules{}, "bob", "mum", "ann")
+	c.change("mum", func(m *room.Member) { m.Role = room.Assistant })
+	ann := c.a.sessionOf("ann")
+	ann.stage = confirmed
+	if c.a.sendRoster(); !c.roster("mum").People[0].Connecting || c.roster("bob").People[0].Connecting {
+		t.Errorf("the assistant is shown %+v, and Bob %+v", c.roster("mum").People[0], c.roster("bob").People[0])
+	}
+	if c.a.Connected(ann); c.roster("mum").People[0].Connecting {
+		t.Error("the assistant is not told once she can")
+	}
+}
+
 func TestOneWhoWaitsIsShownOnlyToTutorsAndGetsNothing(t *testing.T) {
 	c := newClass(t, room.Rules{Record: true}, "ann", "bob", "tom", "mum", room.RecorderID)
 	c.change("ann", func(m *room.Member) { m.Waiting = true })

@@ -51,6 +51,10 @@ func (l *Lesson) needsOffer(s *Session) bool {
 	if s.lines == linesSent || !s.party.OfferDue(members) {
 		return false
 	}
+	if s.party.Outgrown(members) {
+		l.after(0, func() { l.end(s, errOutgrown) }) // the caller goes through the sessions
+		return false
+	}
 	if s.lines == linesOff || s.role == Spare || !s.party.LinesSuffice() {
 		return true
 	}
@@ -68,3 +72,5 @@ func (l *Lesson) needsOffer(s *Session) bool {
 	})
 	return false
 }
+
+var errOutgrown = protocol.NewError(protocol.CodeReconnect, "this connection has used up its m-lines")

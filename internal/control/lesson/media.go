@@ -75,6 +75,7 @@ func (l *Lesson) Connected(s *Session) {
 	delete(l.pathless, s.member())
 	l.settleJoin(s)
 	l.reviewTutors()
+	l.tellAssistants()
 	l.updateMessages()
 }
 

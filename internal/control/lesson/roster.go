@@ -34,6 +34,15 @@ func (l *Lesson) sendRoster() {
 	l.updateMessages()
 }
 
+// tellAssistants follows a connection. Nobody else is told, since that would add a round of rosters to each join.
+func (l *Lesson) tellAssistants() {
+	for _, s := range l.sessions {
+		if l.memberOf(s).Role == room.Assistant {
+			l.sendRosterTo(s)
+		}
+	}
+}
+
 func (l *Lesson) sendRosterTo(s *Session) {
 	roster := l.rosterFor(s)
 	for i, person := range roster.People {
@@ -61,8 +70,10 @@ func (l *Lesson) rosterFor(to *Session) protocol.Message {
 		case s == nil:
 		case s == to || !member.Waiting && !viewer.Waiting:
 			roster.People = append(roster.People, s.describe(member, to, s == to || l.mayReach(member, viewer)))
-			if s == to {
-				roster.People[len(roster.People)-1].Unlocked = member.Unlocked
+			if person := &roster.People[len(roster.People)-1]; s == to {
+				person.Unlocked = member.Unlocked
+			} else {
+				person.Connecting = viewer.Role == room.Assistant && s.stage < connected
 			}
 		case viewer.Moderates():
 			roster.Waiting = append(roster.Waiting, s.describe(member, to, false))

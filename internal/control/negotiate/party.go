@@ -67,7 +67,7 @@ func (p *Party) Leave() {
 // OfferDue reports whether the last offer is unanswered, or one with these members would differ.
 func (p *Party) OfferDue(members []string) bool {
 	return p.last.Version == 0 || p.waiting || p.restart == restartDue || p.formatsDue() ||
-		!slices.Equal(p.seats, reseat(p.seats, p.wantedSeats(members)))
+		!slices.Equal(p.seats, p.reseat(members))
 }
 
 // Offer makes the next offer, with the tracks of the other members. Only the last one can be answered.
@@ -78,7 +78,7 @@ func (p *Party) Offer(members []string) protocol.Message {
 }
 
 func (p *Party) advance(members []string) {
-	p.seats = reseat(p.seats, p.wantedSeats(members))
+	p.seats = p.reseat(members)
 	p.last.Version, p.last.Slots, p.waiting = p.last.Version+1, nil, true
 	p.offerFormats()
 	if p.restart == restartDue {

@@ -18,7 +18,11 @@ import (
 type seat struct {
 	holder holder // zero if it is free
 	lines  [2]line
+	spent  bool // it is free for good
 }
+
+// mostSeats keeps the offers of three relays within one message. A full room needs two thirds of them.
+const mostSeats = 60
 
 // holder tells apart those who take seats. A member who connects again is another.
 type holder struct {
@@ -61,10 +65,10 @@ func firstSeats(layout track.Layout) []seat {
 	return []seat{emptySeat(track.Microphone), emptySeat(track.Camera)}
 }
 
-// reseat keeps each holder in its seat. A freed seat stays empty for one
-// offer, so that the client sees the old tracks end before new ones start.
-func reseat(old, wanted []seat) []seat {
-	seats := slices.Clone(old)
+// reseat keeps each holder in its seat. A freed seat stays empty for one offer, so that the client
+// sees the old tracks end before new ones start. With FreshLines it stays so for good.
+func (p *Party) reseat(members []string) []seat {
+	seats, wanted := slices.Clone(p.seats), p.wantedSeats(members)
 	for _, next := range wanted {
 		at := slices.IndexFunc(seats, func(s seat) bool { return s.holder == next.holder })
 		if at < 0 {
@@ -79,9 +83,15 @@ func reseat(old, wanted []seat) []seat {
 	for i, s := range seats {
 		if !slices.Contains(wanted, s) {
 			seats[i] = s.emptied()
+			seats[i].spent = s.spent || p.config.Features.FreshLines && s.holder != holder{}
 		}
 	}
 	return seats
+}
+
+// Outgrown reports whether an offer with these members would be too long, for its spent seats. Only a new connection sheds those.
+func (p *Party) Outgrown(members []string) bool {
+	return slices.ContainsFunc(p.seats, func(s seat) bool { return s.spent }) && len(p.reseat(members)) > mostSeats
 }
 
 // wantedSeats returns what the party should be offered.

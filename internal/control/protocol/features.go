@@ -36,6 +36,8 @@ type Features struct {
 	AESCM bool `json:"aes_cm,omitempty"`
 	// PlayoutDelay says that only the relay can set how long it holds a video's frames: see View.BufferMS.
 	PlayoutDelay bool `json:"playout_delay,omitempty"`
+	// FreshLines says that it hands its receivers' tracks to a program, so an m-line must never carry a second encoding.
+	FreshLines bool `json:"fresh_lines,omitempty"`
 	// Channel says that it wants a control channel. It has no name in a dial, but follows from Join.Socket, for a plain client too.
 	Channel bool `json:"channel,omitempty"`
 }
@@ -53,7 +55,7 @@ func (f *Features) byName() map[string]*bool {
 		"adaptive": &f.Adaptive, "red": &f.RED, "copies": &f.Copies, "strips_red": &f.StripsRED,
 		"reports": &f.Reports, "av1": &f.AV1, "av1_screen": &f.AV1Screen, "av1_camera": &f.AV1Camera,
 		"says_all": &f.SaysAll, "messages": &f.Messages, "denials": &f.Denials,
-		"more_sources": &f.MoreSources, "aes_cm": &f.AESCM, "playout_delay": &f.PlayoutDelay,
+		"more_sources": &f.MoreSources, "aes_cm": &f.AESCM, "playout_delay": &f.PlayoutDelay, "fresh_lines": &f.FreshLines,
 	}
 }
 

@@ -185,6 +185,8 @@ type Person struct {
 	Quality string `json:"quality,omitempty"`
 	// SmallOffset, once it is known, is the RTP timestamp of their camera's small encoding less that of the large one, for one instant.
 	SmallOffset *uint32 `json:"small_offset,omitempty"`
+	// Connecting, for an assistant alone, says that their media has yet to connect, so they would miss what it says.
+	Connecting bool `json:"connecting,omitempty"`
 	// UnheardMS, for a recorder alone, is the time since their last packet, if that is over a few seconds or came before the recorder.
 	UnheardMS int64 `json:"unheard_ms,omitempty"`
 }

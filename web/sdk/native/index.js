@@ -64,6 +64,6 @@ function runOnBinding(webrtc, aesCM) {
     webrtc,
     connect: (configuration) => new Peer(configuration),
     mediaDevices: () => webrtc.mediaDevices ?? globalThis.navigator?.mediaDevices,
-    native: { aesCM: aesCM ?? isNodeWebRTC, setsParameters: !isNodeWebRTC, inflate },
+    native: { aesCM: aesCM ?? isNodeWebRTC, setsParameters: !isNodeWebRTC, keepsSinks: isNodeWebRTC, inflate },
   });
 }

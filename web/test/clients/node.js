@@ -21,7 +21,11 @@ const lesson = new Lesson({ webrtc: wrtc, aesCM: process.argv[2] ? JSON.parse(pr
 /** @type {Map<string, InstanceType<typeof RTCVideoSink>>} */
 const sinks = new Map();
 const probe = new Probe(lesson);
+/** Whom each sound's track has been given as. @type {Map<unknown, Set<string>>} */
+const voices = new Map();
+Object.assign(probe, { voices: () => [...voices.values()].map((ids) => [...ids]) });
 lesson.on("track", ({ person, track }) => {
+  if (!person.self && track.kind === "audio") voices.set(track, (voices.get(track) ?? new Set()).add(person.id));
   if (person.self || track.kind !== "video") return;
   sinks.get(person.id)?.stop();
   sinks.set(person.id, Object.assign(new RTCVideoSink(track), { onframe: () => probe.shows(person.id, track) }));
