@@ -3,6 +3,7 @@ import { peakOf } from "./check/devices.js";
 import { LessonCore } from "./core.js";
 import { Blank, hasFrame } from "./devices/blank.js";
 import { watchPicture } from "./devices/picture.js";
+import { inVideoRange } from "./devices/range.js";
 import { StillTracks } from "./devices/still.js";
 import { Upright } from "./devices/upright.js";
 import { LessonError } from "./errors.js";
@@ -54,7 +55,7 @@ export class Lesson extends LessonCore {
 function pageHost({ publish, end }) {
   const isComputer = () => !matchMedia("(pointer: coarse)").matches && navigator.hardwareConcurrency >= LEAST_CORES_OF_A_COMPUTER;
   runOn({ page: { isComputer, blank: () => new Blank(), hasFrame, peakOf, watchPicture, timeArrivals } });
-  const [playback, stills, upright, stamps] = [new Playback(), new StillTracks(), new Upright(publish), new CameraStamps()];
+  const [playback, stills, upright, stamps] = [new Playback(), new StillTracks(inVideoRange), new Upright(publish), new CameraStamps()];
   const onPageHide = () => end(new LessonError("page_hidden", "the page was closed or put away"));
   return {
     Seat: ElementSeat,

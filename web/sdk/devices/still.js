@@ -6,6 +6,7 @@ import { PROCESSES_TRACKS } from "../abilities.js";
 import { platform } from "../platform.js";
 
 /** @import { Devices } from "./publisher.js" */
+/** @typedef {(frame: VideoFrame) => Promise<VideoFrame>} Convert */
 
 /** Each try at a keyframe waits this long at most, and a resume has time for several. */
 const REPEAT_MS = 250;
@@ -38,6 +39,12 @@ export async function nextFrame(track) {
 export class StillTracks {
   /** @type {{camera?: Repeater, screen?: Repeater}} */
   #repeaters = {};
+  #convert;
+
+  /** @param {Convert} convert prepares each of their frames */
+  constructor(convert) {
+    this.#convert = convert;
+  }
 
   /**
    * @param {Devices} devices
@@ -49,7 +56,7 @@ export class StillTracks {
       const track = devices[source];
       if (track !== this.#repeaters[source]?.original) {
         this.#repeaters[source]?.stop();
-        this.#repeaters[source] = track && mayStandStill(track, source) ? new Repeater(track) : undefined;
+        this.#repeaters[source] = track && mayStandStill(track, source) ? new Repeater(track, { convert: this.#convert }) : undefined;
       }
       published[source] = this.#repeaters[source]?.track ?? track;
     }
@@ -81,14 +88,16 @@ export class Repeater {
   #timer;
   #onFrame;
   #repeatMs;
+  #convert;
 
   /**
    * @param {MediaStreamTrack} original
-   * @param {{onFrame?: () => unknown, repeatMs?: () => number | undefined}} [options] with no time, a frame is not repeated
+   * @param {{onFrame?: () => unknown, repeatMs?: () => number | undefined, convert?: Convert}} [options] with no time, a frame is not repeated
    */
-  constructor(original, { onFrame = () => {}, repeatMs = () => REPEAT_MS } = {}) {
+  constructor(original, { onFrame = () => {}, repeatMs = () => REPEAT_MS, convert } = {}) {
     this.#onFrame = onFrame;
     this.#repeatMs = repeatMs;
+    this.#convert = convert;
     this.original = original;
     this.track.contentHint = original.contentHint;
     this.#reader = new MediaStreamTrackProcessor({ track: original }).readable.getReader();
@@ -101,6 +110,7 @@ export class Repeater {
 
   async #forward() {
     for (let frame; (frame = (await this.#reader.read()).value); ) {
+      if (this.#convert) frame = await this.#convert(frame);
       this.#last?.close();
       this.#last = frame;
       this.#onFrame();
