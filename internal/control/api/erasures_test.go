@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/quality"
 	"github.com/brightbay/brightrelay/internal/control/recorders"
 	"github.com/brightbay/brightrelay/internal/lab/knownbug"
+	"github.com/brightbay/brightrelay/internal/platform/connlimit"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -245,6 +247,29 @@ func TestTheRaiseWaitsForARecorderThatThisNodeHasYetToHear(t *testing.T) {
 }
 
 func TestTheRaiseWaitsForARecorderThatIsPaused(t *testing.T) {
+	r, ctx := newRig(t), t.Context()
+	node := httptest.NewUnstartedServer(r.handler)
+	node.Config.ConnContext = connlimit.WithConn
+	node.StartTLS()
+	defer node.Close()
+	recorder := &Client{URL: node.URL, Key: r.Key, HTTP: node.Client()}
+	must(t, recorder.ReportHoldings(ctx, strings.Repeat("A", 26), apiclient.Holdings{}))
+	lapsed, deadline := time.Now().Add(recorders.HeardAllAfter), time.Now().Add(2*time.Minute)
+	for heard := room.Millis(0); heard.Time().Before(lapsed); heard, _ = r.stores.Stores[0].OlderRecorder(ctx) {
+		if time.Sleep(50 * time.Millisecond); time.Now().After(deadline) {
+			t.Fatal("a silent recorder with an open connection passes for stopped")
+		}
+	}
+	recorder.HTTP.CloseIdleConnections()
+	for r.RaiseVersion(ctx, room.Erasing.Since) != nil {
+		if time.Sleep(200 * time.Millisecond); time.Now().After(deadline.Add(time.Minute)) {
+			t.Fatal("one that has exited still bars the raise")
+		}
+	}
+}
+
+// No node has a connection that is the recorder's own.
+func TestTheRaiseWaitsForARecorderThatIsPausedBehindAProxy(t *testing.T) {
 	r, ctx := newRig(t), t.Context()
 	s := r.stores.Stores[0]
 	must(t, s.NoteOlderRecorder(ctx, room.MillisOf(time.Now().Add(-2*recorders.HeardAllAfter))))

@@ -72,7 +72,7 @@ func (s *server) reportHoldings(r *http.Request) (any, error) {
 		return nil, &Error{Code: CodeBusy, Message: "too many recorders report to this node"}
 	}
 	if recorders.IsOlder(r.PathValue("recorder")) && s.Store.Version() < room.Erasing.Since {
-		s.noteOlder.Do(func() { go s.noteOlderRecorder() }) // a report needs no store
+		s.followOlderRecorder(r)
 	}
 	return nil, nil
 }

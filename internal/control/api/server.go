@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -68,6 +69,7 @@ type server struct {
 	deadlines  deadlineClock
 	tokenCalls callCounts
 	noteOlder  rate.Sometimes
+	olderConns sync.Map // of recorders of release 0.6
 	tokenTurns perkey.Shared[token.Claims, *semaphore.Weighted]
 }
 

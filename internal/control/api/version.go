@@ -3,11 +3,15 @@ package api
 import (
 	"cmp"
 	"context"
+	"net"
 	"net/http"
+	"slices"
+	"syscall"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/client/apiclient"
 	"github.com/brightbay/brightrelay/internal/control/recorders"
+	"github.com/brightbay/brightrelay/internal/platform/connlimit"
 	"github.com/brightbay/brightrelay/internal/store/compat"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
@@ -38,6 +42,35 @@ func (s *server) raiseVersion(r *http.Request) (any, error) {
 // checkRaise names the relays first, since they are upgraded first.
 func (s *server) checkRaise(ctx context.Context, to compat.Version) error {
 	return cmp.Or(s.Store.CheckRaise(ctx, to), s.refuseOlderRecorder(ctx, "a recorder of an earlier release is running, or was until a moment ago: upgrade it first"))
+}
+
+// followOlderRecorder notes one of release 0.6 for as long as its own connection is open. A pause leaves that open, and an exit does not.
+func (s *server) followOlderRecorder(r *http.Request) {
+	note := func() { s.noteOlder.Do(func() { go s.noteOlderRecorder() }) } // a report needs no store
+	note()
+	conn := connlimit.Conn(r.Context())
+	isProxys := slices.ContainsFunc([]string{"Forwarded", "X-Forwarded-For", "X-Real-Ip", "Via"}, func(name string) bool { return r.Header.Get(name) != "" })
+	if conn == nil || isProxys {
+		return
+	} else if _, isFollowed := s.olderConns.LoadOrStore(conn, true); isFollowed {
+		return
+	}
+	go func() {
+		defer s.olderConns.Delete(conn)
+		for ; isOpen(conn) && s.Store.Version() < room.Erasing.Since; time.Sleep(recorders.ReportEvery) {
+			note()
+		}
+	}()
+}
+
+func isOpen(conn net.Conn) bool {
+	if inner, wraps := conn.(interface{ NetConn() net.Conn }); wraps {
+		return isOpen(inner.NetConn())
+	} else if socket, is := conn.(syscall.Conn); is {
+		raw, err := socket.SyscallConn()
+		return err == nil && raw.Control(func(uintptr) {}) == nil
+	}
+	return false
 }
 
 func (s *server) noteOlderRecorder() {
