@@ -29,16 +29,22 @@ func Handler() http.Handler {
 			http.NotFound(w, r)
 			return
 		}
-		w.Header().Set("Access-Control-Allow-Origin", "*")
 		http.FileServerFS(files).ServeHTTP(w, r)
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Security-Policy", contentPolicy)
-		w.Header().Set("X-Content-Type-Options", "nosniff")
-		// An upgrade must not leave a browser with modules of two versions.
-		w.Header().Set("Cache-Control", "no-cache")
+		setHeaders(w, r)
 		mux.ServeHTTP(w, r)
 	})
+}
+
+func setHeaders(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Security-Policy", contentPolicy)
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	// An upgrade must not leave a browser with modules of two versions.
+	w.Header().Set("Cache-Control", "no-cache")
+	if strings.HasPrefix(r.URL.Path, "/sdk/") {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+	}
 }
 
 // MendLinks redirects a lesson's link whose # a mail program has escaped. It must come before anything that cleans paths, since the link holds URLs.

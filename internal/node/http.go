@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,6 +16,8 @@ import (
 	"github.com/brightbay/brightrelay/internal/control/recovery"
 	"github.com/brightbay/brightrelay/internal/node/metrics"
 	"github.com/brightbay/brightrelay/internal/platform/connlimit"
+	"github.com/brightbay/brightrelay/internal/platform/fresh"
+	"github.com/brightbay/brightrelay/internal/platform/pki"
 	"github.com/brightbay/brightrelay/web"
 )
 
@@ -32,7 +35,7 @@ const (
 
 func (n *node) serveHTTP(sockets *sockets) {
 	mux := http.NewServeMux()
-	mux.Handle("/", web.Handler())
+	mux.Handle("/", web.Shared(n.cluster.PageSources, n.urlClient()))
 	mux.Handle("GET "+protocol.Path, n.cluster.Passing(n.hub))
 	mux.HandleFunc("POST "+protocol.Path, n.hub.ServeLeave)
 	mux.HandleFunc("GET "+protocol.CheckPath, n.hub.ServeCheck)
@@ -69,6 +72,12 @@ func (n *node) serveHTTP(sockets *sockets) {
 	}
 
 	n.serve(n.httpListener(sockets), api.NoteAnswers(favourKeys(n.anyKeys, web.MendLinks(api.RefuseUncleanPaths(mux)))))
+}
+
+// urlClient reaches other nodes as a client does.
+func (n *node) urlClient() *http.Client {
+	trust := func() *tls.Config { return pki.Trusting(n.keys.Path(pki.CAFile)) }
+	return &http.Client{Transport: fresh.NewTransport(&http.Transport{ForceAttemptHTTP2: true}, trust)}
 }
 
 // favourKeys lets a request with a key keep its connection, for as long as its answer takes.

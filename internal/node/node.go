@@ -29,6 +29,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/platform/pki"
 	"github.com/brightbay/brightrelay/internal/store"
 	"github.com/brightbay/brightrelay/internal/store/room"
+	"github.com/brightbay/brightrelay/web"
 )
 
 // lastMessagesWithin lets the last routes and errors reach their clients before the process ends.
@@ -233,7 +234,7 @@ func (n *node) startCluster(sockets *sockets) {
 	config := cluster.Config{
 		Self: store.Relay{
 			Name: n.Name, Zone: n.Zone, Region: n.Region, URL: n.URL, Capacity: n.mostStreams(),
-			PeerAddr: n.peerAddress(sockets.calls),
+			PeerAddr: n.peerAddress(sockets.calls), Pages: store.Pages{Digest: web.Digest()},
 		},
 		Store: n.store, Hub: n.hub, Engine: n.engine, Keys: n.keys, Clock: n.clock, StoreMembers: n.store.Members(),
 		Heartbeats: sockets.heartbeats, Calls: sockets.calls, DataDir: n.DataDir, RoomExpiry: n.RoomExpiry, ClusterURL: n.ClusterURL, Reports: n.reports, Log: n.log,

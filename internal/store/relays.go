@@ -30,6 +30,8 @@ type Relay struct {
 	// Version is the cluster's, and Supports says how far that may rise.
 	Version  compat.Version `json:"v"`
 	Supports Support        `json:"supports,omitzero"`
+	// Pages says which SDK and classroom its program has.
+	Pages Pages `json:"pages,omitzero"`
 	// Forgetting identifies a forget that is under way. Any node that hears the relay clears it, and the forget then fails.
 	Forgetting string `json:"forgetting,omitempty"`
 	// Leaving equals Started once the process has asked to stop its member of the store.
@@ -38,6 +40,20 @@ type Relay struct {
 	Calls room.Calls `json:"calls,omitempty"`
 	// KeysInUse is this relay's last word on them, which outlasts its restarts.
 	KeysInUse KeysInUse `json:"keys_in_use,omitzero"`
+}
+
+// Pages names the process too, since release 0.7 writes the field back if it is started in that one's place.
+type Pages struct {
+	Digest  string    `json:"digest"`
+	Started time.Time `json:"started"`
+}
+
+// PagesDigest is empty for release 0.7 and earlier.
+func (r Relay) PagesDigest() string {
+	if r.Pages.Started.Equal(r.Started) {
+		return r.Pages.Digest
+	}
+	return ""
 }
 
 // KeysInUse names the token keys that the cluster has been using. Of all the relays' words, that of the highest term holds.

@@ -15,6 +15,9 @@ import (
 func (c *Cluster) ownEntry(cluster compat.Version) store.Relay {
 	entry := c.config.Self
 	entry.Version, entry.Supports = cluster, store.Support{Version: compat.Newest, Started: entry.Started}
+	if entry.Pages.Digest != "" {
+		entry.Pages.Started = entry.Started
+	}
 	return entry
 }
 
