@@ -9,11 +9,11 @@ A model tested [the holders](disks-and-jobs.md) and [drafts](drafts-are-held.md)
 | [A torn draft, or one on a disk that takes no more, outlasted its erasure](bugs/draft-outlasts-its-erasure.md) | Fixed |
 | [A copy of a relay's disk confirmed for its original under the same name](bugs/relay-image-under-the-same-name.md) | Fixed |
 | [Object Lock kept a report's part that came late](bugs/locked-part-after-the-archives-word.md) | Fixed |
-| [A clone of a volume passes for it, and a renamed relay's empty disk does not](bugs/clone-passes-for-its-disk.md) | Open |
-| [A return to a snapshot that no node notices forgets a spool](bugs/unnoticed-snapshot-forgets-a-spool.md) | Open |
+| [A clone of a volume passes for it, and a renamed relay's empty disk does not](bugs/clone-passes-for-its-disk.md) | Fixed later, but for a stopped volume |
+| [A return to a snapshot that no node notices forgets a spool](bugs/unnoticed-snapshot-forgets-a-spool.md) | Fixed later, for a spool that has reached its archive |
 | [0.6's `backup --from-disk` drops erasures](bugs/older-salvage-drops-erasures.md) | Open |
-| [The version is raised beside a paused recorder of 0.6](bugs/raise-beside-a-paused-recorder.md) | Open |
-| [A rollback to 0.7 after two crashes loses a draft](bugs/rollback-loses-a-draft.md) | Open, and new with the fixed key |
+| [The version is raised beside a paused recorder of 0.6](bugs/raise-beside-a-paused-recorder.md) | Fixed later, but behind a proxy |
+| [A rollback to 0.7 after two crashes loses a draft](bugs/rollback-loses-a-draft.md) | New with the fixed key, and fixed later |
 
 ## What held
 
