@@ -28,18 +28,25 @@ const (
 	addrHold = time.Second
 )
 
-// receive empties the socket, but stops after maxReceive.
+// receive takes what waits in the socket, and then in TURN's inlet.
 func (s *shard) receive() {
+	readUntil := s.receiveSocket()
+	if s.receiveInlet() {
+		s.core.ReadUntil(readUntil)
+	}
+}
+
+// receiveSocket empties it, but stops after maxReceive. It returns the time up to which it has read.
+func (s *shard) receiveSocket() (readUntil time.Duration) {
 	for start := udp.Now(); ; {
 		in := s.freeInbox()
 		batch := s.conn.Receive(in.Inbox)
-		if s.receivedAt = udp.Now(); udp.Drained(batch) {
-			s.core.ReadUntil(s.receivedAt)
-		} else {
-			s.core.ReadUntil(batch[len(batch)-1].Arrival)
+		s.receivedAt = udp.Now()
+		if readUntil = s.receivedAt; !udp.Drained(batch) {
+			readUntil = batch[len(batch)-1].Arrival
 		}
 		if len(batch) == 0 {
-			return
+			return readUntil
 		}
 		drops, now := s.conn.KernelDrops(), s.receivedAt
 		if drops != s.stats.Counters[KernelDrops] {
@@ -50,7 +57,7 @@ func (s *shard) receive() {
 			s.handle(&batch[i], &in.arrivals[i], now)
 		}
 		if udp.Drained(batch) || now-start > maxReceive {
-			return
+			return readUntil
 		}
 	}
 }

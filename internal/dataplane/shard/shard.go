@@ -9,6 +9,7 @@ import (
 
 	"github.com/brightbay/brightrelay/internal/control/capacity"
 	"github.com/brightbay/brightrelay/internal/dataplane/prefetch"
+	"github.com/brightbay/brightrelay/internal/dataplane/tunnel"
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
 	"github.com/brightbay/brightrelay/internal/media"
 	"github.com/brightbay/brightrelay/internal/platform/mailbox"
@@ -41,6 +42,8 @@ type shard struct {
 	shared      shared
 
 	conn      *udp.Conn
+	inlet     *tunnel.Inlet
+	fromInlet arrival
 	waiter    *udp.Waiter
 	outbox    *udp.Outbox
 	core      *media.Core
@@ -93,6 +96,7 @@ func newShard(e *Engine, addr netip.AddrPort) (*shard, error) {
 		index:     len(e.shards),
 		stopped:   make(chan struct{}),
 		conn:      conn,
+		inlet:     e.tunnels.OpenInlet(conn.Addr().Port(), socketBuffer),
 		waiter:    waiter,
 		outbox:    udp.NewOutbox(),
 		core:      media.NewCore(rand.Uint64()),

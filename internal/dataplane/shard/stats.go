@@ -23,7 +23,7 @@ const (
 
 	KernelDrops            // the receive buffer was full
 	DroppedCorrupt         // a wrong checksum or length, on the fast path
-	DroppedStale           // waited in the socket through a pause
+	DroppedStale           // waited in the socket through a pause, or found TURN's inlet full
 	DroppedOversized       // too large to forward
 	DroppedMalformed       // not STUN, DTLS or SRTP
 	DroppedUnknownSender   // from no proved address, or a check for no session

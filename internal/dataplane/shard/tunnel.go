@@ -29,6 +29,29 @@ const (
 // Tunnels is for the node's TURN service.
 func (e *Engine) Tunnels() *tunnel.Hub { return e.tunnels }
 
+// receiveInlet reports whether it has emptied it. The packets cannot wait for their rooms' turns, since the next call reuses their memory.
+func (s *shard) receiveInlet() bool {
+	batch, ok := s.inlet.Take()
+	if len(batch.Datagrams) == 0 {
+		return ok
+	}
+	now, anyAddr := udp.Now(), s.conn.Addr().Addr().IsUnspecified()
+	for _, d := range batch.Datagrams {
+		p := &s.fromInlet.packet
+		if *p = (udp.Packet{Data: d.Data, From: d.From, Arrival: d.At}); anyAddr {
+			p.Local = d.To
+		}
+		if s.handle(p, &s.fromInlet, now); s.fromInlet.session != nil {
+			s.fromInlet.session.room.deliver()
+		}
+	}
+	if batch.Dropped > 0 {
+		s.stats.Counters[DroppedStale] += uint64(batch.Dropped)
+		s.core.Overflowed(now)
+	}
+	return true
+}
+
 // unstamp returns when a packet reached the node, and takes off TURN's stamp if it has one.
 func (s *shard) unstamp(p *udp.Packet) (entered tunnel.Arrival, viaTURN bool) {
 	packet, arrival, ok := s.engine.tunnels.Arrival(p.Data)

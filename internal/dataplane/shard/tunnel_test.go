@@ -18,16 +18,25 @@ import (
 )
 
 func TestAPacketsAgeRunsFromWhenItReachedTURN(t *testing.T) {
-	r := newRig(t, 1)
-	a, b := r.pair(r.room(false))
-	speak := func(ago time.Duration) {
-		a.send(r.engine.Tunnels().StampArrival(a.audio(speech), tunnel.Arrival{At: udp.Now() - ago}))
+	for _, way := range []string{"socket", "inlet"} {
+		t.Run(way, func(t *testing.T) {
+			r := newRig(t, 1)
+			a, b := r.pair(r.room(false))
+			speak := func(ago time.Duration) {
+				stamped := r.engine.Tunnels().StampArrival(a.audio(speech), tunnel.Arrival{At: udp.Now() - ago})
+				if way == "socket" {
+					a.send(stamped)
+				} else {
+					r.engine.shards[0].inlet.Put(tunnel.Datagram{Data: stamped, From: a.conn.Addr(), At: udp.Now()})
+				}
+			}
+			r.until("the drops", func() bool { speak(2 * maxWait); return r.counted(DroppedStale) > 5 })
+			if b.audioReceived > 0 {
+				t.Errorf("%d old packets were forwarded", b.audioReceived)
+			}
+			r.until("fresh audio", func() bool { speak(0); return b.audioReceived > 0 })
+		})
 	}
-	r.until("the drops", func() bool { speak(2 * maxWait); return r.counted(DroppedStale) > 5 })
-	if b.audioReceived > 0 {
-		t.Errorf("%d old packets were forwarded", b.audioReceived)
-	}
-	r.until("fresh audio", func() bool { speak(0); return b.audioReceived > 0 })
 }
 
 func TestTURNIsToldEachPacketsLimitsAndOfTheSessionsEnd(t *testing.T) {

@@ -1,5 +1,5 @@
-// Package tunnel joins a node's TURN service to its shards. They exchange packets over loopback, which
-// forgets when a packet reached the node and when it must have left. A stamp at the packet's end carries that across.
+// Package tunnel joins a node's TURN service to its shards. They exchange packets over loopback or an Inlet, which
+// forget when a packet reached the node and when it must have left. A stamp at the packet's end carries that across.
 package tunnel
 
 import (
@@ -20,6 +20,7 @@ type Hub struct {
 	key    uint64 // ends each stamp, so that nobody outside the process can make one
 	opened atomic.Uint32
 	legs   sync.Map // by the address of the allocation's socket
+	inlets sync.Map // by the shard's port
 }
 
 // NewHub returns a Hub with no legs.

@@ -13,6 +13,8 @@ import (
 	pion "github.com/pion/turn/v5"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/tunnel"
+	"github.com/brightbay/brightrelay/internal/dataplane/udp"
+	"github.com/brightbay/brightrelay/internal/transport"
 )
 
 // socketBuffer holds what a class of eight is sent while TCP repairs a loss. It costs memory only when it is used.
@@ -154,6 +156,18 @@ func (o *outlet) receive(buffer []byte) (delivery, error) {
 	}
 }
 
+// pass gives a shard a client's packet.
+func (o *outlet) pass(stamped []byte, to netip.AddrPort) error {
+	if kind := transport.Classify(stamped); kind == transport.RTP || kind == transport.RTCP {
+		if inlet := o.all.tunnels.Inlet(to.Port()); inlet != nil {
+			inlet.Put(tunnel.Datagram{Data: stamped, From: addrPort(o.LocalAddr()), To: to.Addr(), At: udp.Now()})
+			return nil
+		}
+	}
+	_, err := o.WriteToUDPAddrPort(stamped, to)
+	return err
+}
+
 func (o *outlet) Close() error {
 	o.leg.Close()
 	return o.UDPConn.Close()
@@ -185,8 +199,7 @@ func (r *relaySocket) forward(packet []byte, to net.Addr, othersHeldSince time.D
 			arrival := client.arrival
 			arrival.Held.Others = max(0, arrival.At-othersHeldSince)
 			r.stamped = r.all.tunnels.StampArrival(append(r.stamped[:0], packet...), arrival)
-			_, err := r.WriteToUDPAddrPort(r.stamped, port.Local)
-			return len(packet), err
+			return len(packet), r.pass(r.stamped, port.Local)
 		}
 	}
 	r.all.refused.Add(1)
@@ -247,8 +260,8 @@ func (r *relaySocket) Close() error {
 
 // addrPort is zero for anything but a UDP address.
 func addrPort(addr net.Addr) netip.AddrPort {
-	udp, _ := addr.(*net.UDPAddr)
-	return unmap(udp.AddrPort())
+	known, _ := addr.(*net.UDPAddr)
+	return unmap(known.AddrPort())
 }
 
 func unmap(addr netip.AddrPort) netip.AddrPort {

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Each packet takes several questions to the kernel, none of which blocks. Closures for them would be a tenth of TURN's cost: journal/cost-of-turn.md.
+// Each packet takes several questions to the kernel, none of which blocks. A closure for each would be allocated: journal/cost-of-turn.md.
 
 // query has those questions as functions that are made once, and their answers.
 type query struct {
