@@ -50,6 +50,22 @@ If every disk has gone back with the store, the bytes are those of a power cut, 
 
 Release 0.7 kept no ledger. So its books' time in lost history joins a first bill whose ID the record has, and is otherwise doubtful. [The rollbacks that it noted](bugs/rollback-of-release-0.7.md) start no recovery.
 
+## A node with no disk
+
+A node whose disk has no heartbeat cannot tell a return from a restart. If the snapshot is under 15 s old, its lesson seems to go on, and a newcomer's time goes into a bill whose ID the receiver may have had.
+
+**The rule:** after a stop of all nodes, a join at such a node marks the lesson. A new client then begins a new visit. If none of the lesson's own clients has come back by its end, the visits since the stop go into a further bill, under a new ID.
+After a return, the receiver drops the first bill and keeps the second. After a plain restart it keeps both. So the sum is right either way, and nobody needs to know which it was.
+
+| Option | Why not |
+| --- | --- |
+| End the lesson at a newcomer's join, as 0.7 did | It splits the lesson and its recording when one student reloads, and a backend that deletes rooms at their bills would do so in mid-lesson. |
+| Cut every visit at the stop | It would also cover a client that missed the end. But every restart of nodes with no disks would then split every visit and bill. |
+| Show the time since the stop as doubtful | It bills nothing, and raises the alert at plain restarts. |
+
+It costs no write. With no disks, a member who reloads during a stop of all nodes has two adjoining visits, and a class that all reloads has two bills. After a return, the next class's bill names the lesson before.
+My first version took any visit that spans the stop for a client that was back. The owner's span bridges the stop, so the reloaded member's own visit did.
+
 ## Options
 
 | Design | Why not |
@@ -82,7 +98,7 @@ One seed in eight has two returns, one has disks that fill, and one has disks th
 
 All of 3,000 seeds are right.
 
-The tester's rig then ran again on three processes, with three lessons in each case. Every lesson had one bill, under its own ID.
+The tester's rig then ran again on three processes, with three lessons in each case. Every lesson had one bill, under its own ID. The last two rows came later, with one room each.
 
 | Case | Heard | Billed before | Billed now |
 | --- | --- | --- | --- |
@@ -93,6 +109,8 @@ The tester's rig then ran again on three processes, with three lessons in each c
 | Rooms that are younger than the snapshot: one ended, one deleted, one running | 12, 12 and 17 s | Not run | 12, 12 and 17 s, with their metadata |
 | The clients stay, and reconnect | 19 s, then 20 s | Not run | Two lessons, of 19 s and 18 to 20 s |
 | Rooms are deleted or made anew just after the return | 20 s | Not run | 20 s |
+| The owner serves 20 s alone and dies, and the others bill 12 s before the return | 32 s | Not run | 32 s, in two bills |
+| Every disk is lost, and the next lesson begins 2 s after the snapshot | 12 s, then 20 s | 12 s, then 0 | 12 s, then 20 s |
 
 ## What failed
 

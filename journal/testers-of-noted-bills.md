@@ -30,5 +30,5 @@ The model of relays only gained the notes. The test of alerts reads one more pag
 
 ## Leads
 
-- The assumption that time which only a dead relay heard is not billed was not tested. [Two designs](rollbacks.md#options) that keep billed spans would close it, so it too is a choice.
+- The assumption that time which only a dead relay heard is not billed was not tested. [Two designs](rollbacks.md#options) that keep billed spans would close it, so it too is a choice. The ledger has since closed it, and [real processes show that](rollbacks.md#evidence).
 - Not run: a second return, a return with a wrong clock, and a node that dies between two tries of a bill and loses its disk.

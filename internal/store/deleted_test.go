@@ -106,7 +106,7 @@ func TestOnlyARoomInDoubtLeavesRemainsAndThoseGoInTime(t *testing.T) {
 		})
 		patiently(t, func() (any, error) { return nil, s.Delete(ctx, id, func(room.Room) bool { return true }) })
 	}
-	for i, age := range []time.Duration{room.RemainsLast - time.Hour, room.RemainsLast} {
+	for i, age := range []time.Duration{room.EvidenceLasts - time.Hour, room.EvidenceLasts} {
 		s.SetAge(age)
 		must(t, s.Sweep(ctx))
 		left, err := raw.kv.Range(ctx, &pb.RangeRequest{Key: []byte("brightrelay/remains/"), RangeEnd: []byte("brightrelay/remains0")})

@@ -48,5 +48,5 @@ func (s *Store) AddLateToDeleted(ctx context.Context, e room.Entry) (rest []room
 }
 
 func (s *Store) dropRemains(ctx context.Context) error {
-	return s.dropEach(ctx, layout.Remains, func(revision int64) bool { return s.AgeOf(revision) >= room.RemainsLast })
+	return s.dropEach(ctx, layout.Remains, func(revision int64) bool { return s.AgeOf(revision) >= room.EvidenceLasts })
 }

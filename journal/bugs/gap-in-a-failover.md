@@ -13,4 +13,7 @@
 
 **What stays open:** the one relay that knows the gap's length may be away for any time, and to the heir, gaps of 14 s and 16 s look alike. [Each way out](../books.md#gaps-near-the-limit) bills an absence or holds an event back without limit.
 
+**Why no fix exists:** take two histories in which the standby hears a check at 100 s, and the owner dies for good at 102.4 s. In one the member's link fails at 100.1 s, and in the other at 102.3 s. They are back at 116 s.
+The first gap is a leave and the second is none, and every surviving byte is the same. So the heir must give one answer to both. Splitting misleads nobody about money, and joining would bill an absence. More frequent checks would only narrow the case.
+
 **Test:** `TestAGapOfUnder15SecondsInAFailoverEndsNoVisit` in `internal/store/room`. Its first half guards the fix.

@@ -14,6 +14,6 @@ The manual says that a gap of up to 15 s does not end a visit. No time was bille
 
 **What failed:** on paper, sparing only a lesson whose first client back has a visit in it. A student who comes late would still split it.
 
-**Cost:** if the store returns to a snapshot within 15 s of that snapshot's last packet, and no starting node's disk shows it, a newcomer now continues the old lesson. Before, only one of its own clients did.
+**Cost:** if the store returns to a snapshot within 15 s of that snapshot's last packet, and no starting node's disk shows it, a newcomer now continues the old lesson. On a node with no disk, [their time makes a further bill](../rollbacks.md#a-node-with-no-disk).
 
 **Tests:** `TestAStopEndsALessonOnlyByItsLength` in `internal/store/room`, `TestAShortStopKeepsALessonAndALongOneIsNotBilled` in `internal/control/bills`, and `TestADiskShowsUntilWhenItsLessonRanAndAQuickRestartKeepsIt` in `internal/node`. Each replaces a test that demanded the split.

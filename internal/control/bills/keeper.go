@@ -102,6 +102,8 @@ type Keeper struct {
 	// stop, unless zero, is when all nodes may last have been down, and unstarted are the relays that have been since.
 	stop      room.Millis
 	unstarted []string
+	// blindStop, unless zero, is such a time of which this disk knows nothing.
+	blindStop room.Millis
 	unwritten room.Book     // to the ledger
 	nextWrite chan struct{} // closed once a write of the ledger that has yet to begin is over
 }
@@ -171,6 +173,7 @@ func New(config Config) *Keeper {
 // Start must come before the relay writes any room, once it holds their records.
 func (k *Keeper) Start(ctx context.Context) {
 	k.noteOutrun()
+	k.noteBlindStart(ctx)
 	k.note()
 	k.beatIfOwed(ctx) // first, since it may hand in what was recalled
 	k.store(ctx)      // whoever ends those visits meanwhile should know what the disk does
@@ -268,7 +271,7 @@ func (k *Keeper) note() {
 	for id, entries := range k.entries {
 		for _, e := range entries {
 			if !followed[e] {
-				e.held = false
+				e.letGo(began)
 				e.count(hasStore)
 			}
 		}
@@ -276,6 +279,14 @@ func (k *Keeper) note() {
 			delete(k.entries, id)
 		}
 	}
+}
+
+// letGo is for a room that the relay does not follow. It may miss that a member ceases to count, so nothing that it hears later continues these spans.
+func (e *entry) letGo(now room.Millis) {
+	for i := 0; e.held && i < len(e.Spans); i++ {
+		e.Cut(e.Spans[i].Member, now)
+	}
+	e.held = false
 }
 
 // label notes a record's running lesson, and tells the ledger of its metadata and its joins. It needs mu held.

@@ -52,6 +52,29 @@ func TestADiskKeepsTheWholeBookAndADamagedOneGivesNoneOfIt(t *testing.T) {
 	}
 }
 
+// Ann may have been sent to wait, and let in again, while the room did not name this relay.
+func TestASpanDoesNotGoOnThroughATimeInWhichItsRelayDidNotFollowTheRoom(t *testing.T) {
+	for follows, want := range map[bool]int{true: 1, false: 2} {
+		now, r := time.Unix(1_900_000_000, 0), room.New("maths", time.Unix(0, 0))
+		held := []room.Room{r}
+		k := New(Config{
+			Now: func() time.Time { return now }, HasStore: func() bool { return true }, Rooms: func() []room.Room { return held },
+			Heard: func(string) room.Hearing {
+				return room.Hearing{Life: r.Life(), Spans: []room.Span{{Member: "ann", From: room.MillisOf(now), Until: room.MillisOf(now)}}}
+			},
+		})
+		for i := range 4 {
+			if now, held = now.Add(NoteEvery), nil; follows || i != 1 && i != 2 {
+				held = []room.Room{r}
+			}
+			k.note()
+		}
+		if spans := k.Book()[0].Spans; len(spans) != want {
+			t.Errorf("follows %t: it has %+v", follows, spans)
+		}
+	}
+}
+
 // BenchmarkBook is a full relay's work in each NoteEvery, without the disk's and the store's.
 func BenchmarkBook(b *testing.B) {
 	k := fullRelay("")

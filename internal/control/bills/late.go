@@ -153,25 +153,33 @@ func (k *Keeper) offer(ctx context.Context, entries room.Book, done func(i int, 
 	_ = calls.Wait()
 }
 
+// update changes a room's record, and takes one of another room with that ID for missing.
+func (k *Keeper) update(ctx context.Context, id string, isOwn func(room.Room) bool, change func(*room.Room)) error {
+	_, err := k.config.Store.Update(ctx, id, func(r *room.Room) error {
+		if !isOwn(*r) {
+			return store.ErrNotFound
+		}
+		change(r)
+		return nil
+	})
+	return err
+}
+
 // bill offers an entry to its life's record, or else to that life's remains.
 func (k *Keeper) bill(ctx context.Context, e room.Entry) (v verdict, _ error) {
 	k.mu.Lock()
 	past, mayRepeat := e, k.compared.MayHaveBilled(e)
 	k.mu.Unlock()
-	_, err := k.config.Store.Update(ctx, e.Room, func(r *room.Room) error {
-		if !e.IsOf(*r) {
-			return store.ErrNotFound
-		}
+	err := k.update(ctx, e.Room, e.IsOf, func(r *room.Room) {
 		if mayRepeat {
 			spans, late := r.Unbilled(e)
 			v, past.Spans = verdict{gone: without(e.Spans, without(spans, late)), doubtful: late, why: whyLost}, nil
-			return nil
+			return
 		}
 		undecided, doubtful := r.AddLate(e)
 		gone := without(e.Spans, undecided)
 		v = verdict{gone: gone, stays: r.Covering(e, gone), doubtful: doubtful, why: whyDamaged}
 		past.Spans = e.Before(*r)
-		return nil
 	})
 	switch {
 	case errors.Is(err, store.ErrNotFound):

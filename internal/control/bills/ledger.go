@@ -23,8 +23,6 @@ import (
 
 const (
 	ledgerDir = "ledger"
-	// ledgerLasts is as long as a bill waits for its receiver.
-	ledgerLasts = 72 * time.Hour
 	// longestLesson bounds how long after a relay's death the lessons in its book are billed.
 	longestLesson = 24 * time.Hour
 	// noteWithin keeps a frozen disk from holding up bills.
@@ -174,5 +172,5 @@ func (k *Keeper) oldHours() []time.Time {
 	if k.ledger == nil {
 		return nil
 	}
-	return slices.DeleteFunc(k.ledger.hours(), func(hour time.Time) bool { return k.config.Now().Sub(hour) < ledgerLasts+time.Hour })
+	return slices.DeleteFunc(k.ledger.hours(), func(hour time.Time) bool { return k.config.Now().Sub(hour) < room.EvidenceLasts+time.Hour })
 }

@@ -154,20 +154,12 @@ func (k *Keeper) recoverRoom(ctx context.Context, entries []room.Entry) error {
 	var bills []room.Batch
 	var visits []room.Stay
 	var doubtful []room.Span
-	update := func(change func(*room.Room)) error {
-		_, err := k.config.Store.Update(ctx, entries[0].Room, func(r *room.Room) error {
-			if r.Identity != entries[0].Identity {
-				return store.ErrNotFound
-			}
-			change(r)
-			return nil
-		})
-		return err
-	}
-	err := update(func(r *room.Room) { bills, visits, doubtful = r.Recover(entries) })
+	id, identity := entries[0].Room, entries[0].Identity
+	isOwn := func(r room.Room) bool { return r.Identity == identity } // of any life, since they share their events' IDs
+	err := k.update(ctx, id, isOwn, func(r *room.Room) { bills, visits, doubtful = r.Recover(entries) })
 	isGone := errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrUnreadable) // or it would hold up its share
 	if isGone {
-		bills, _, doubtful = room.Room{ID: entries[0].Room, Identity: entries[0].Identity}.Recover(entries)
+		bills, _, doubtful = room.Room{ID: id, Identity: identity}.Recover(entries)
 	} else if err != nil {
 		return err
 	}
@@ -176,8 +168,8 @@ func (k *Keeper) recoverRoom(ctx context.Context, entries []room.Entry) error {
 			return err
 		}
 	}
-	if k.doubt(room.Entry{Room: entries[0].Room, Identity: entries[0].Identity}, doubtful, whyLost); isGone {
+	if k.doubt(room.Entry{Room: id, Identity: identity}, doubtful, whyLost); isGone {
 		return nil
 	}
-	return update(func(r *room.Room) { r.PutBack(visits) })
+	return k.update(ctx, id, isOwn, func(r *room.Room) { r.PutBack(visits) })
 }

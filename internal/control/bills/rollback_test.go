@@ -13,20 +13,24 @@ import (
 // pass runs some seconds, in which Ann is there or not.
 func (w *world) pass(seconds int, there bool) {
 	for range 2 * seconds {
-		w.now = w.now.Add(tick)
-		w.lead()
-		ann := w.pupils[0]
-		if ann.changeAt = w.now.Add(time.Hour); there {
-			ann.client = "ann/1"
+		w.step(there)
+	}
+}
+
+func (w *world) step(there bool) {
+	w.now = w.now.Add(tick)
+	w.lead()
+	ann := w.pupils[0]
+	if ann.changeAt = w.now.Add(time.Hour); there {
+		ann.client = "ann/1"
+	}
+	w.act(ann, there)
+	for _, r := range w.relays {
+		if r.hasStore() {
+			r.follow()
 		}
-		w.act(ann, there)
-		for _, r := range w.relays {
-			if r.hasStore() {
-				r.follow()
-			}
-			if r.keeper != nil {
-				r.upkeep(int(w.now.Sub(w.start)/tick), 4)
-			}
+		if r.keeper != nil {
+			r.upkeep(int(w.now.Sub(w.start)/tick), 4)
 		}
 	}
 }

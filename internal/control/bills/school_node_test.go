@@ -300,6 +300,7 @@ func (n *node) admit(a lesson.Admit) {
 			if refusal := cmp.Or(lesson.Admissible(*r, c.Claims, a.Client, c.Join.Seen), lesson.OutsideHours(r.Rules, now)); refusal != nil {
 				return refusal
 			}
+			n.keeper.BeforeJoin(r)
 			if present := n.presence(); n.observes(r, present) && (r.Attendance.Started != 0 || len(r.Clients) > 0) {
 				r.Observe(n.keeper.Complete(*r, present), now)
 			}

@@ -40,6 +40,30 @@ func (k *Keeper) reviewStop(ctx context.Context, all room.Heartbeats) {
 	}
 }
 
+// noteBlindStart is for a disk with no heartbeat, which cannot show whether the store has gone back.
+func (k *Keeper) noteBlindStart(ctx context.Context) {
+	k.mu.Lock()
+	isBlind := k.beat.At == 0
+	k.mu.Unlock()
+	if !isBlind {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, callWithin)
+	defer cancel()
+	listed, _ := k.config.Store.Relays(ctx) // with none, it goes by its own start
+	stop := min(k.runningSince(ctx, listed), room.MillisOf(k.config.Now()))
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.blindStop = stop
+}
+
+// BeforeJoin must come before a change that lists a client.
+func (k *Keeper) BeforeJoin(r *room.Room) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	r.SuspectStop(k.blindStop)
+}
+
 // runningSince is the start of the relay that has run the longest.
 func (k *Keeper) runningSince(ctx context.Context, listed []store.Relay) room.Millis {
 	slices.SortStableFunc(listed, func(a, b store.Relay) int { return a.Started.Compare(b.Started) })

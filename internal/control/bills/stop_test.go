@@ -60,3 +60,29 @@ func TestOneRelaysRestartWaitsForNoOther(t *testing.T) {
 		t.Errorf("it has billed %+v", w.received)
 	}
 }
+
+// The lesson is billed, every disk is lost, and the next lesson begins 8 s after the snapshot.
+func TestAQuickReturnToASnapshotWithNoDiskLosesNoLaterTime(t *testing.T) {
+	w, _ := inALesson(t, 0, false)
+	restore := w.snapshot()
+	w.end()
+	sent := w.total("ann")
+	for _, r := range w.relays {
+		r.crash(false, 0)
+	}
+	restore()
+	w.now = w.now.Add(5 * time.Second)
+	for _, r := range w.relays {
+		r.boot()
+	}
+	next := w.pupils[1]
+	next.client, next.changeAt = next.id+"/1", w.now.Add(time.Hour)
+	for range 60 {
+		w.act(next, true)
+		w.step(false)
+	}
+	w.act(next, false)
+	if w.pass(150, false); w.total("ann") != sent || w.total(next.id) < 27*time.Second {
+		t.Errorf("the receiver has %+v", w.received)
+	}
+}

@@ -350,7 +350,7 @@ func (w *world) join(p *pupil) {
 		return
 	}
 	w.edit(func(rec *room.Room) {
-		if orphaned {
+		if r.keeper.BeforeJoin(rec); orphaned {
 			rec.Release()
 			rec.Owner = r.name
 		} else {

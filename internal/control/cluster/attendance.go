@@ -56,7 +56,7 @@ func (c *Cluster) observes(r *room.Room, present room.Presence) bool {
 
 // observeBeforeJoin lets a join go on with a stay that an outage of the store has kept out of the record.
 func (c *Cluster) observeBeforeJoin(r *room.Room) {
-	if r.Owner != c.name || r.Attendance.Started == 0 && len(r.Clients) == 0 {
+	if c.bills.BeforeJoin(r); r.Owner != c.name || r.Attendance.Started == 0 && len(r.Clients) == 0 {
 		return
 	}
 	now := c.config.Clock.Now()
@@ -134,12 +134,19 @@ func (c *Cluster) staysAt(ctx context.Context, r room.Room, present room.Presenc
 	return stays, failed()
 }
 
-// awaitBill gives the owner of a deleted room time to end its stays. A room that is made again sooner must go by its book.
+// awaitBill gives the owner of a deleted room time to end its stays, and then removes the record as that would.
+// A room that is made again sooner must go by its book, and takes over its identity.
 func (c *Cluster) awaitBill(ctx context.Context, r room.Room) {
+	if !r.Closed || !r.Attendance.AnyoneThere() {
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, staysWithin)
 	defer cancel()
 	for r.Closed && r.Attendance.AnyoneThere() && wait.Sleep(ctx, checkAgainAfter) {
 		r, _ = c.config.Store.Get(ctx, r.ID) // the deletion stands, so an error only ends the wait
+	}
+	if r.Closed {
+		_ = c.config.Store.Delete(ctx, r.ID, func(r room.Room) bool { return r.Closed && len(r.Carriers()) == 0 })
 	}
 }
 

@@ -140,6 +140,8 @@ type Attendance struct {
 	Admitted Millis `json:"admitted,omitempty"`
 	// Lost, unless zero, is when all of the room's relays were found dead.
 	Lost Millis `json:"lost,omitempty"`
+	// Stopped, unless zero, is when nodes started again on a store that may have gone back: see SuspectStop.
+	Stopped Millis `json:"stopped,omitempty"`
 	// Suspended is the lesson that ran at a snapshot, until Recover has billed it. No change alters it in place.
 	Suspended *Entry `json:"suspended,omitempty"`
 	// Owners are the running lesson's earlier ones that the record no longer names: see Bookkeepers.
@@ -159,9 +161,10 @@ type Attendance struct {
 	// Earlier counts the leading Stays that a backup has taken from pages.
 	Earlier int `json:"earlier,omitempty"`
 
-	restored []Stay   // by the change in hand
-	deleted  bool     // likewise
-	evidence Evidence // see Consult
+	restored  []Stay   // by the change in hand
+	suspected Millis   // likewise
+	deleted   bool     // likewise
+	evidence  Evidence // see Consult
 }
 
 // AnyoneThere reports whether a stay is open.
@@ -312,15 +315,14 @@ func (r *Room) hasLeft(s Stay, at time.Time) bool {
 }
 
 func (r *Room) endLesson(at Millis) {
-	for i, s := range r.Attendance.Stays {
-		if s.Final && r.Attendance.Named {
-			r.Attendance.Stays[i].Bill = r.Outbox.endingName("end")
-		}
-	}
-	r.Outbox.addEnding("end", Event{Type: LessonEnded, At: at, Lesson: r.Attendance.Lesson(), Started: r.Attendance.Started, Stays: InOrder(append(r.Attendance.moved(), r.Attendance.finished()...))})
+	first, further := r.bills(at)
+	r.Outbox.add(first)
 	// The report is ready at once, since the API also reads what relays have yet to write.
 	r.Outbox.addEnding("report", Event{Type: ReportReady, At: at, Lesson: r.Attendance.Lesson(), Started: r.Attendance.Started, OfLesson: r.Outbox.LessonReports})
-	r.Attendance.Started, r.Attendance.Moved, r.Outbox.Lesson = 0, 0, 0
+	if len(further.Stays) > 0 {
+		r.Outbox.add(further)
+	}
+	r.Attendance.Started, r.Attendance.Moved, r.Attendance.Stopped, r.Outbox.Lesson = 0, 0, 0, 0
 }
 
 // moved returns the running lesson's stays that are in pages. A damaged page costs only its own.
@@ -337,7 +339,7 @@ func (a Attendance) moved() (stays []Stay) {
 // moveFinished keeps each member's last stay, by which messages and late spans are judged. Release 0.6 would leave the others out of its bill.
 func (r *Room) moveFinished() {
 	a := &r.Attendance
-	if !a.Named || a.ByPlace || len(a.Stays) < stayPage {
+	if !a.Named || a.ByPlace || a.Stopped != 0 || len(a.Stays) < stayPage {
 		return
 	}
 	var kept, gone []Stay

@@ -237,7 +237,8 @@ func (r Room) heardParts(e Entry, span Span, stays, all []Stay) (parts []Span, u
 	// One that lasts longer has been, even with no channel.
 	for _, s := range stays {
 		if s.Member == span.Member && s.Cut >= span.From {
-			next := nextStay(Stay{Member: s.Member, From: max(s.From, s.Cut-1)}, stays) // not a late one from before the bar
+			inRole := slices.DeleteFunc(slices.Clone(stays), func(other Stay) bool { return other.Role.isNot(span.Role) })
+			next := nextStay(Stay{Member: s.Member, From: max(s.From, s.Cut-1)}, inRole) // not a late one from before the bar
 			back, longest := min(orNever(s.Back), next), s.Cut.add(LeaveAfter)
 			from, until := max(s.Cut, span.Served), max(s.Cut, min(longest, back))
 			if outlasts := back >= longest && span.Until > longest.add(accuracy); from <= until && !outlasts {

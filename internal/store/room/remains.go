@@ -8,8 +8,8 @@ import (
 // Invariant: a life's visits outlast it if some relay may have heard more, so that its end costs no late time. See journal/lives.md.
 
 const (
-	// RemainsLast is as long as a relay's ledger keeps the same visits.
-	RemainsLast = 72 * time.Hour
+	// EvidenceLasts is for remains and for relays' ledgers. It is as long as a bill waits for its receiver.
+	EvidenceLasts = 72 * time.Hour
 	// judgedWithin is ample for a relay to offer a span whose visit left the record before its book saw that.
 	judgedWithin = 6 * LeaveAfter
 	// maxRemains bounds a value of the store.
@@ -55,7 +55,7 @@ func (r *Room) trackDoubt(before *Room, lifeEnds bool, now Millis) {
 
 // remains is for a life whose visits are all over. It is nil if one relay saw them all, as nearly always.
 func (r *Room) remains(before *Room, now Millis) *Remains {
-	a, from := r.Attendance, max(before.Began, now.add(-RemainsLast))
+	a, from := r.Attendance, max(before.Began, now.add(-EvidenceLasts))
 	if r.Doubted < from || a.Suspended != nil {
 		return nil
 	}

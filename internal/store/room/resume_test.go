@@ -1,6 +1,7 @@
 package room
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -21,24 +22,67 @@ func reusesID(client string, diskShowsIt bool) bool {
 	if c.room, c.clients, c.heard = snapshot, nil, (Hearing{}); diskShowsIt {
 		c.write(func(r *Room) { r.Suspend(MillisOf(c.now), MillisOf(c.now)) })
 	}
-	c.join(client)
+	c.joinAfterStop(client, !diskShowsIt)
 	c.pass(10)
 	c.leave(client)
 	c.pass(20)
-	events := c.room.Outbox.Events
-	return events[len(events)-1].Name == sent[len(sent)-1].Name
+	return slices.ContainsFunc(c.room.Outbox.Events, func(e Event) bool {
+		isNew := slices.ContainsFunc(e.Stays, func(s Stay) bool { return s.Until > MillisOf(c.start)+15_000 })
+		return e.Type == LessonEnded && isNew && slices.ContainsFunc(sent, func(old Event) bool { return old.Name == e.Name })
+	})
+}
+
+// joinAfterStop is a join at a node that has started just now, with or without a disk.
+func (c *class) joinAfterStop(client string, blind bool) {
+	c.clients = append(c.clients, client)
+	c.write(func(r *Room) {
+		if r.AddClients([]string{client}); blind {
+			r.SuspectStop(MillisOf(c.now))
+		}
+	})
 }
 
 func TestAQuickReturnToASnapshotBillsNobodyUnderAnOldID(t *testing.T) {
-	check := func(t testing.TB, diskShowsIt bool) {
-		for _, client := range []string{"bob/1", "ann/2", "ann/1"} {
-			if reusesID(client, diskShowsIt) {
-				t.Errorf("the bill of %s passes for a repeat", client)
-			}
+	for _, client := range []string{"bob/1", "ann/2"} {
+		if reusesID(client, true) || reusesID(client, false) {
+			t.Errorf("the bill of %s passes for a repeat", client)
 		}
 	}
-	check(t, true)
-	knownbug.Expect(t, "snapshot-reuses-bill-id", func(t testing.TB) { check(t, false) })
+	if reusesID("ann/1", true) {
+		t.Error("the bill of a client that has missed the end passes for a repeat")
+	}
+	knownbug.Expect(t, "snapshot-reuses-bill-id", func(t testing.TB) {
+		if reusesID("ann/1", false) {
+			t.Error("with no disk, it does")
+		}
+	})
+}
+
+// The same bytes, after a plain restart of 5 s.
+func TestALessonGoesOnThroughAStopOfNodesWithNoDisks(t *testing.T) {
+	for clients, want := range map[string]string{
+		"ann/1 bob/1": "0: ann tutor 0-35, bob student 0-35",
+		"bob/2 ann/1": "0: ann tutor 0-35, bob student 0-15, bob student 15-35",
+		"ann/2 bob/2": "0: ann tutor 0-15, bob student 0-15; 0: ann tutor 15-35, bob student 15-35",
+	} {
+		c := newLesson(Student)
+		c.join("ann/1")
+		c.join("bob/1")
+		c.pass(10)
+		c.move()
+		c.now, c.clients = c.now.Add(5*time.Second), nil
+		for client := range strings.FieldsSeq(clients) {
+			c.joinAfterStop(client, true)
+		}
+		c.pass(20)
+		if c.finishAll(); c.bills() != want || strings.Count(c.events(), "ended") != 1 {
+			t.Errorf("with %s: %s, in %s", clients, c.bills(), c.events())
+		}
+		c.checkLessons(t)
+		if again := c.room.BillsAgain(c.room.Attendance.Stays, 0); len(again) != 1+strings.Count(want, ";") {
+			t.Errorf("with %s, they are made again as %+v", clients, again)
+		}
+	}
 }
 
 func TestAVisitThatRanOnWithNoStoreAndNoDiskIsBilled(t *testing.T) {

@@ -37,6 +37,7 @@ func (r *Room) Track(before *Room, at time.Time) {
 		a.Lost = 0
 	}
 	r.trackLife(before, now)
+	r.trackStop(before)
 	for _, watchers := range []bool{false, true} { // the class first, whose lesson those join
 		for _, client := range r.Clients {
 			switch member := memberOf(client); {
@@ -186,12 +187,18 @@ func (r *Room) lasts(which func(Stay) bool, now Millis) bool {
 // their first packet does, since only its owner can end it.
 func (r *Room) trackJoin(member string, newClient bool, now Millis) {
 	a := &r.Attendance
-	switch s := a.current(member, now); {
-	case s != nil:
+	s := a.current(member, now)
+	if s != nil && (!newClient || s.From >= a.Stopped) {
 		if s.Opened = now; newClient && s.empty() && now < s.due() { // its packets do not show that the first join worked
 			s.Due = max(now, s.From.add(accuracy))
 		}
-	case !a.isFull() && (a.Started == 0 || r.lasts(func(s Stay) bool { return s.Barred == 0 }, now)):
+		return
+	}
+	begins := !a.isFull() && (a.Started == 0 || r.lasts(func(s Stay) bool { return s.Barred == 0 }, now))
+	if s != nil { // it may be in a bill that has gone out
+		s.Barred, s.Cut, s.Back = now, now, now
+	}
+	if begins {
 		r.begin(Stay{Member: member, Role: r.roleOf(member), From: now, Until: now, Opened: now})
 	}
 }

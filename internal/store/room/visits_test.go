@@ -142,6 +142,22 @@ func TestAPacketInTheNextRoleLengthensNoVisit(t *testing.T) {
 	c.checkLessons(t)
 }
 
+// Ann is an observer for 5 s, with no class. A standby has missed both changes.
+func TestAVisitInAnotherRoleEndsNoBar(t *testing.T) {
+	c := newLesson(Student)
+	c.join("ann/1")
+	c.pass(20)
+	for _, role := range []Role{Observer, Tutor} {
+		c.heard.Cut("ann", MillisOf(c.now))
+		c.write(func(r *Room) { r.Members[0].Role = role })
+		c.pass(5)
+	}
+	c.finishAll()
+	if c.addLate(c.spanAs(Tutor, "ann", 0, 30)); c.billed("ann") > 26*time.Second {
+		t.Error(c.bills())
+	}
+}
+
 // A stop of 12 s has split the lesson. Bob's first packet after it was in the next, where only a late book has his time.
 func TestAShortGapCarriesNoLateTimeIntoTheLessonBefore(t *testing.T) {
 	c := newLesson(Student)

@@ -1,4 +1,4 @@
-# Five wrong bills that the model of bills found
+# Seven wrong bills that the model of bills found
 
 **State:** fixed.
 
@@ -11,6 +11,8 @@
 | 31,479 | A visit with no packet was billed 2 s. | Its role changed, and the first packet in the next role was dated before that, by a clock 70 ms behind. | A packet in another role lengthens no visit that has been cut. |
 | 32,416 | 5.7 s of silence before the bell were billed. | The relay was held up, and read a packet from after the bell before it looked at the hours. | Such a packet counts only within 3 s of the last. |
 | 40,983 | A lesson's start had the next booking's metadata. | A room kept no earlier metadata while it had neither visits nor clients. A former owner had both. | A former owner counts too. |
+| 51,933 | 5 s in the waiting room were billed. | The room did not name a relay meanwhile, and its book joined what it heard before and after. | A book cuts its spans when it ceases to follow their room. |
+| 52,137 | 4 s as an assistant were billed as a tutor's. | A standby had missed both changes. The bar on its span ended at the member's next visit, which was the assistant's, with no length. | Only a visit in the span's role ends a bar. |
 
 Seed 2,167 was the model's own fault. It dropped a forgotten lesson some time after the hub would have, and sessions opened in between were lost.
 
@@ -20,4 +22,4 @@ Seed 2,167 was the model's own fault. It dropped a forgotten lesson some time af
 
 **Cost:** a few bytes in a book during an outage. A visit whose end only an owner with no store saw is marked `estimated` after two moves.
 
-**Tests:** `TestTheSilenceAtAFormerOwnerGivesNoVisitAnExactEnd`, `TestAShortGapCarriesNoLateTimeIntoTheLessonBefore`, `TestAPacketInTheNextRoleLengthensNoVisit` and `TestALessonOfAFormerOwnerAloneKeepsItsBooking` in `internal/store/room`, and `TestAPacketAfterTheBellBridgesNoSilenceBeforeIt` in `internal/control/lesson`.
+**Tests:** `TestTheSilenceAtAFormerOwnerGivesNoVisitAnExactEnd`, `TestAShortGapCarriesNoLateTimeIntoTheLessonBefore`, `TestAPacketInTheNextRoleLengthensNoVisit`, `TestAVisitInAnotherRoleEndsNoBar` and `TestALessonOfAFormerOwnerAloneKeepsItsBooking` in `internal/store/room`, `TestASpanDoesNotGoOnThroughATimeInWhichItsRelayDidNotFollowTheRoom` in `internal/control/bills`, and `TestAPacketAfterTheBellBridgesNoSilenceBeforeIt` in `internal/control/lesson`.
