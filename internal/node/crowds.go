@@ -3,10 +3,13 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/api"
+	"github.com/brightbay/brightrelay/internal/dataplane/shard"
 	"github.com/brightbay/brightrelay/internal/platform/connlimit"
 )
 
@@ -75,18 +78,38 @@ func (n *node) guard(s *sockets) {
 	} {
 		if *port.listener != nil {
 			n.ports[port.name] = connlimit.New(*port.listener, port.limit)
-			*port.listener = n.ports[port.name].Paced(n.watchers.skip(n.engine.NewPacer(acceptPrice).Wait), requestWithin)
+			accepting := n.engine.NewPacer(acceptPrice)
+			if *port.listener = n.ports[port.name].Paced(n.watchers.skip(accepting.Wait), requestWithin); port.listener == &s.http {
+				n.entrance = append(n.entrance, accepting)
+			}
 		}
 	}
 	if n.sharedTURN != "" {
 		n.ports[sharedTURNPort] = connlimit.New(nil, share.turn) // it takes its connections from the port of HTTP
 	}
 	if s.tls != nil {
-		wait := n.watchers.skip(n.engine.NewPacer(tlsPrice).Wait)
-		s.tls.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			ctx, cancel := context.WithTimeout(hello.Context(), tlsWaitsFor)
-			defer cancel()
-			return nil, wait(ctx, hello.Conn)
-		}
+		handshakes := n.engine.NewPacer(tlsPrice)
+		n.entrance, s.tls.GetConfigForClient = append(n.entrance, handshakes), n.paceHandshakes(handshakes)
 	}
 }
+
+var errAbandoned = errors.New("the client has gone")
+
+// paceHandshakes spends nothing on a client that has gone. Behind a queue most have: each dial asks for several tickets, and needs one.
+func (n *node) paceHandshakes(pacer *shard.Pacer) func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	return func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		ctx, cancel := context.WithTimeout(hello.Context(), tlsWaitsFor)
+		defer cancel()
+		return nil, n.watchers.skip(func(ctx context.Context) error {
+			queued := pacer.Waiting()
+			if err := pacer.Wait(ctx); err != nil || !queued || !connlimit.Abandoned(hello.Conn) {
+				return err
+			}
+			pacer.Charge(-tlsPrice)
+			return errAbandoned
+		})(ctx, hello.Conn)
+	}
+}
+
+// connectionsWait reports whether clients' connections are in line for a processor.
+func (n *node) connectionsWait() bool { return slices.ContainsFunc(n.entrance, (*shard.Pacer).Waiting) }

@@ -46,6 +46,7 @@ type node struct {
 
 	ports    map[string]*connlimit.Listener
 	watchers watchers
+	entrance []*shard.Pacer // that a client's connection passes
 
 	turnConnections int // that each of TURN's ports may hold
 	engine          *shard.Engine
@@ -238,6 +239,7 @@ func (n *node) startCluster(sockets *sockets) {
 		},
 		Store: n.store, Hub: n.hub, Engine: n.engine, Keys: n.keys, Clock: n.clock, StoreMembers: n.store.Members(),
 		Heartbeats: sockets.heartbeats, Calls: sockets.calls, DataDir: n.DataDir, RoomExpiry: n.RoomExpiry, ClusterURL: n.ClusterURL, Reports: n.reports, Log: n.log,
+		ConnectionsWait: n.connectionsWait,
 	}
 	if n.events != nil {
 		config.OfferEvents, config.NoteReceipts, config.ReachesReceiver = n.events.Offer, n.events.NoteReceipts, n.events.Reaches

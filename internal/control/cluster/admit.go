@@ -86,12 +86,17 @@ func (c *Cluster) admit(ctx context.Context, j *joiner) (room.Room, protocol.Rou
 // found the owner, which one that names a connection does all the same.
 func (c *Cluster) Holds(roomID string, join protocol.Join) bool {
 	switch {
-	case c.sendsOn(roomID), c.readmitsTo(roomID):
+	case c.standsApart(roomID), c.readmitsTo(roomID):
 		return false
 	case c.hasCrowd():
 		return (!join.Seen.Welcomed() || join.Connection != "" || c.owns(roomID)) && ask(c, (*plan.Planner).HoldsCrowd)
 	}
 	return !join.Seen.Welcomed() && ask(c, (*plan.Planner).ExpectsStore)
+}
+
+// SendsOn implements signal.Directory.
+func (c *Cluster) SendsOn(roomID string) bool {
+	return len(c.ownedRecord(roomID).Clients) == 0 && ask(c, (*plan.Planner).SendsOn)
 }
 
 // readmitsTo reports whether a lesson runs here without the store. A dial that is not let in may be once it is made again.

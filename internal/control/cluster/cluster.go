@@ -64,6 +64,8 @@ type Config struct {
 	NoteReceipts func([]string)
 	// ReachesReceiver, unless nil, reports whether this node can deliver them. It must not wait.
 	ReachesReceiver func() bool
+	// ConnectionsWait, unless nil, reports whether new connections are in line for a processor.
+	ConnectionsWait func() bool
 	// Reports is told of each move, and answers other nodes' keepers.
 	Reports *report.Keeper
 	// RoomExpiry is how long an unused room is kept. Zero means for ever.

@@ -25,8 +25,8 @@ const errSentOn store.UnavailableError = "this node carries the store, and has e
 
 func (c *Cluster) owns(roomID string) bool { return c.ownedRecord(roomID).Owner == c.name }
 
-// sendsOn reports whether this node keeps its time for the store, and so holds no dial for a room.
-func (c *Cluster) sendsOn(roomID string) bool {
+// standsApart reports whether this node keeps its time for the store, and so holds no dial for a room.
+func (c *Cluster) standsApart(roomID string) bool {
 	return ask(c, (*plan.Planner).StandsApart) && !c.owns(roomID)
 }
 
@@ -49,8 +49,8 @@ func (c *Cluster) repeatRoute(j *joiner) (r room.Room, route protocol.Route, ok 
 // lookUp judges a dial by a read that it shares with the node's others, or else gives errForLine.
 func (c *Cluster) lookUp(ctx context.Context, j *joiner, rank line.Rank) (room.Room, error) {
 	id := j.claims.Room
-	sendsOn := c.sendsOn(id)
-	if mayOnlyRead := j.resumes || !c.owns(id); !mayOnlyRead || rank != line.Passing && !sendsOn {
+	apart := c.standsApart(id)
+	if mayOnlyRead := j.resumes || !c.owns(id); !mayOnlyRead || rank != line.Passing && !apart {
 		return room.Room{}, errForLine
 	}
 	c.lookingUp.Add(1)
@@ -64,7 +64,7 @@ func (c *Cluster) lookUp(ctx context.Context, j *joiner, rank line.Rank) (room.R
 	}
 	isListed := j.resumes && slices.Contains(r.Clients, j.client)
 	switch isHere := r.Owner == c.name; {
-	case r.Owner == "" && sendsOn && c.line.Len() >= leastCrowd && rank != line.Passing:
+	case r.Owner == "" && apart && c.line.Len() >= leastCrowd && rank != line.Passing:
 		return r, errSentOn
 	case isHere && !isListed:
 		c.apply(r) // the write starts from it

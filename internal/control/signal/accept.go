@@ -70,8 +70,12 @@ func (h *Hub) Serve(ctx context.Context, dial Dial) (accepted bool) {
 	if dial.Join.Seen.Welcomed() {
 		passed = h.door.resuming.Wait(c.present) == nil
 	} else {
-		done, passed = h.door.pass(c.present, known.Room, h.find(known.Room) != nil, func() bool {
-			return h.Directory.Locate(c.present, known, room.ClientKey(known.Member, dial.Join.Client)).Owner.ID != ""
+		done, passed = h.door.pass(c.present, caller{
+			room: known.Room, runsHere: h.find(known.Room) != nil,
+			sentOn: func() bool { return h.Directory.SendsOn(known.Room) },
+			runsElsewhere: func() bool {
+				return h.Directory.Locate(c.present, known, room.ClientKey(known.Member, dial.Join.Client)).Owner.ID != ""
+			},
 		})
 	}
 	defer done()

@@ -24,6 +24,8 @@ type holdingDirectory struct{ Directory }
 
 func (holdingDirectory) Holds(string, protocol.Join) bool { return true }
 
+func (holdingDirectory) SendsOn(string) bool { return false }
+
 func (holdingDirectory) Locate(context.Context, token.Claims, string) protocol.Route {
 	return protocol.Route{}
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/brightbay/brightrelay/internal/platform/perkey"
 )
 
-// locateAfter is longer than most dials of a rush wait at the door.
-const locateAfter = time.Second
+// A dial at the door is asked about at each reviewDoorEvery. Its room is read once, after longer than most dials of a rush wait.
+const reviewDoorEvery, locateAfter = 200 * time.Millisecond, time.Second
 
 // pacer is a shard.Pacer.
 type pacer interface {
@@ -22,8 +22,8 @@ type pacer interface {
 
 // door holds dials back until media leaves time for them.
 type door struct {
-	newLessons, running, resuming, refused, leaving pacer
-	dials                                           perkey.Shared[dialler, struct{}] // that are waiting, or being admitted
+	newLessons, running, resuming, sentOn, refused, leaving pacer
+	dials                                                   perkey.Shared[dialler, struct{}] // that are waiting, or being admitted
 
 	mu      sync.Mutex
 	parties map[string]*party // by room
@@ -54,29 +54,47 @@ func (d *door) enter(who dialler) (leave func(), ok bool) {
 	return leave, ok
 }
 
+// caller is what the door can find out about a dial.
+type caller struct {
+	room     string
+	runsHere bool
+	// sentOn and runsElsewhere each say that it needs only a redirect. The second takes a read.
+	sentOn, runsElsewhere func() bool
+}
+
 // pass returns once a dial may go on, or its client has gone. Call done once it is admitted or refused.
-// The members of a running lesson have a line of their own. That it runs elsewhere takes a read to tell, so only a dial that has waited asks.
-func (d *door) pass(ctx context.Context, roomID string, runsHere bool, runsElsewhere func() bool) (done func(), passed bool) {
-	if !runsHere {
-		p, isRunning := d.joinParty(roomID), false
-		for ask, waits := time.After(locateAfter), true; waits; {
-			select {
-			case <-ask:
-				isRunning = runsElsewhere()
-				waits = !isRunning
-			case <-p.passed:
-				waits = false
-			case <-ctx.Done():
-				waits = false
-			}
-		}
-		if !d.leaveParty(roomID, p) {
+// The members of a running lesson have a line of their own, and so have newcomers who will get no session here.
+func (d *door) pass(ctx context.Context, who caller) (done func(), passed bool) {
+	line := d.running
+	switch {
+	case who.runsHere:
+	case who.sentOn():
+		line = d.sentOn
+	default:
+		p := d.joinParty(who.room)
+		if line = d.await(ctx, p, who); !d.leaveParty(who.room, p) {
 			return func() { d.newLessons.Charge(-shard.SessionPrice) }, ctx.Err() == nil
-		} else if !isRunning {
-			return func() {}, false
 		}
 	}
-	return func() {}, d.running.Wait(ctx) == nil
+	return func() {}, line != nil && line.Wait(ctx) == nil
+}
+
+// await returns nil once the party has passed or the client has gone, unless another line turns out to be the dial's.
+func (d *door) await(ctx context.Context, p *party, who caller) pacer {
+	for waited := reviewDoorEvery; ; waited += reviewDoorEvery {
+		select {
+		case <-p.passed:
+			return nil
+		case <-ctx.Done():
+			return nil
+		case <-time.After(reviewDoorEvery):
+		}
+		if who.sentOn() {
+			return d.sentOn
+		} else if waited == locateAfter && who.runsElsewhere() {
+			return d.running
+		}
+	}
 }
 
 // leaveParty fails once the party has passed.

@@ -33,12 +33,16 @@ func TestALessonPassesTheDoorTogetherAndARunningOneGoesRoundTheCrowd(t *testing.
 	synctest.Test(t, func(t *testing.T) {
 		crowd, running := turnstile{make(chan struct{}), make(chan time.Duration, 9)}, turnstile{open: make(chan struct{})}
 		close(running.open)
-		d := &door{newLessons: crowd, running: running}
+		d := &door{newLessons: crowd, running: running, sentOn: running}
+		began := time.Now()
 		var mu sync.Mutex
 		var passed []string
 		dial := func(ctx context.Context, roomID string, isHere bool) {
 			go func() {
-				done, ok := d.pass(ctx, roomID, isHere, func() bool { return roomID == "chess" })
+				done, ok := d.pass(ctx, caller{
+					room: roomID, runsHere: isHere, runsElsewhere: func() bool { return roomID == "chess" },
+					sentOn: func() bool { return roomID == "latin" && time.Since(began) > 0 },
+				})
 				defer done()
 				mu.Lock()
 				defer mu.Unlock()
@@ -57,6 +61,7 @@ func TestALessonPassesTheDoorTogetherAndARunningOneGoesRoundTheCrowd(t *testing.
 		dial(t.Context(), "maths", false)
 		dial(t.Context(), "music", true)
 		dial(t.Context(), "chess", false) // which runs elsewhere
+		dial(t.Context(), "latin", false) // which will be sent on, once the door is jammed
 		time.Sleep(locateAfter)
 		synctest.Wait()
 		crowd.open <- struct{}{}
@@ -65,7 +70,7 @@ func TestALessonPassesTheDoorTogetherAndARunningOneGoesRoundTheCrowd(t *testing.
 		for len(crowd.charged) > 0 {
 			paid += <-crowd.charged
 		}
-		if !slices.Equal(passed, []string{"music", "chess", "maths", "maths"}) || paid != 2*shard.DialPrice {
+		if !slices.Equal(passed, []string{"music", "latin", "chess", "maths", "maths"}) || paid != 2*shard.DialPrice {
 			t.Errorf("passed %q, and paid %v", passed, paid)
 		}
 		close(crowd.open)

@@ -68,6 +68,8 @@ type Directory interface {
 	Readmit(ctx context.Context, claims token.Claims, client string, seen protocol.Seen) (room.Room, protocol.Route, error)
 	// Holds reports whether a dial does better to wait here than to try another node.
 	Holds(roomID string, join protocol.Join) bool
+	// SendsOn reports whether a newcomer to a room will most likely be sent to another relay, because this one is short of time.
+	SendsOn(roomID string) bool
 	// Locate guesses where a room's lesson is running, if that is on another relay and the token is valid there. It changes nothing.
 	Locate(ctx context.Context, claims token.Claims, client string) protocol.Route
 	// Complained says that a room's Presence has a complaint.
@@ -131,7 +133,7 @@ func NewHub(config Config) *Hub {
 		config: config, turns: newTurns(config.Engine), resumeTurns: newTurns(config.Engine),
 		door: door{
 			newLessons: config.Engine.Joins(), running: config.Engine.NewPacer(shard.DialPrice), resuming: config.Engine.NewPacer(shard.DialPrice),
-			refused: config.Engine.NewPacer(shard.DialPrice), leaving: config.Engine.NewPacer(shard.DialPrice),
+			sentOn: config.Engine.NewPacer(shard.DialPrice), refused: config.Engine.NewPacer(shard.DialPrice), leaving: config.Engine.NewPacer(shard.DialPrice),
 		},
 		runners: map[string]*runner{}, active: map[*peer]struct{}{}, bonds: map[bondKey]*bond{}, counters: counters,
 		newBonds: newMemberLimiter(), leaves: newMemberLimiter(),

@@ -25,3 +25,17 @@ func Delivers(accepted net.Conn, within time.Duration) (delivers bool) {
 	}
 	return delivers
 }
+
+// Abandoned reports whether the other end has closed such a connection, though what it sent may be unread.
+func Abandoned(accepted net.Conn) (abandoned bool) {
+	if c, ok := unwrap(accepted); ok {
+		if raw, err := c.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) {
+				ends := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
+				n, _ := unix.Poll(ends, 0)
+				abandoned = n > 0
+			})
+		}
+	}
+	return abandoned
+}

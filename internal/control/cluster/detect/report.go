@@ -41,6 +41,8 @@ type Report struct {
 	Dropped bool `json:"dropped,omitempty"`
 	// Wary says that it wants no lesson from a peer just now.
 	Wary bool `json:"wary,omitempty"`
+	// Jammed says that newcomers queue for its processors.
+	Jammed bool `json:"jammed,omitempty"`
 	// Halting says that it has lately waited for a processor, as when other work fills its machine.
 	Halting bool `json:"halting,omitempty"`
 	// Away is the share of the last moments in which it stood still.

@@ -72,6 +72,9 @@ func (p *Planner) place(now time.Duration, r room.Room, begun, patient bool) (ow
 	case len(candidates) == 0:
 		return "", ErrNoRelay
 	}
+	if patient {
+		p.closeJammed(candidates, cost(r))
+	}
 	// A lesson in progress stays where it is, but the next one goes to the room's region, however soon it follows.
 	betweenLessons := r.Region != "" && r.Attendance.Started == 0 && len(r.Attendance.Stays) > 0
 	here := candidates[0]
@@ -125,7 +128,7 @@ func (p *Planner) candidates(now time.Duration, lesson room.Room, usable func(ti
 		if r, _ := p.reportOf(now, name); usable(now, name) {
 			c := candidate{name: name, reserved: r.Reserved, limit: limitWithSeats(r, lesson), largest: r.Largest, reached: name == p.self.Name}
 			c.cores, c.shunned, c.distance = r.Cores, p.isLastChoice(name, r), p.distance(p.regionOf(lesson), name)
-			if c.strain, c.closed = r.Strain, r.Wary; c.reached {
+			if c.strain, c.closed, c.jammed = r.Strain, r.Wary, r.Jammed; c.reached {
 				c.closed = !p.takesNow()
 			}
 			list = append(list, c)

@@ -52,6 +52,7 @@ type candidate struct {
 	shunned         bool    // it is chosen only if no other has space
 	strain          float64 // as in its report
 	closed          bool    // it takes no lesson just now
+	jammed          bool    // as in its report
 	reached         bool    // it is the one that chooses, and the client has reached it
 }
 

@@ -45,6 +45,8 @@ type Health struct {
 	Busy            []float64
 	Shed            []int
 	Streams, People int
+	// Queueing says that connections or joins wait for its processors just now.
+	Queueing bool
 	// Delivers and StandbyFull are as in a report.
 	Delivers, StandbyFull bool
 	MaxConnections        int
@@ -82,6 +84,7 @@ type Planner struct {
 	overload       overload
 	network        network
 	intake         intake
+	jam            jam
 	crowded        string // a room
 	crowdedAt      time.Duration
 	// The times of the last of each. Unreached is word that no client reaches this relay.
@@ -140,6 +143,7 @@ func (p *Planner) Tick(now time.Duration, health Health) (pings []Ping) {
 		p.storeSeen = max(p.storeSeen, now-health.StoreAnswered)
 	}
 	p.shortage.tick(now, health)
+	p.jam.tick(now, health.Queueing)
 	p.noteDrops(now)
 	if now-p.chosenAt >= detect.PingEvery-detect.TickEvery/2 {
 		p.choosePeers(now)
@@ -188,7 +192,7 @@ func (p *Planner) Report(now time.Duration) detect.Report {
 		Unfit: p.Unfit(), Missed: p.reach.missed(), Unsignalled: p.reach.unsignalled(), Trial: p.reach.trial, TokenKeys: string(p.fitness.keys),
 		Starved: p.shortage.starved(now), Saturated: p.shortage.saturated(now), Halting: p.shortage.halting(now), Away: p.shortage.away,
 		Lagging: p.shortage.lagging(now), Congested: p.health.Congested, Queued: p.network.queued(now), Delivers: p.health.Delivers,
-		Strain: math.Ceil(10*p.intake.strain) / 10, Wary: !p.invites(),
+		Strain: math.Ceil(10*p.intake.strain) / 10, Wary: !p.invites(), Jammed: p.jam.present(now),
 		Dropped: now-max(p.network.droppedAt, p.network.overflow.at) < shunFor,
 		Shunned: now-p.shortage.starvedAt < shunFor || p.latelyUnreached(now) || p.Lossy(now), Lossy: p.Lossy(now), StaysLossy: p.staysLossy(now),
 		Reserved: p.rooms.reserved, Largest: p.rooms.largest(), Capacity: p.bounded(p.health.Capacity), Cores: p.cores(),
