@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ func (c *Cluster) countAwaited(ctx context.Context) {
 	silent := ask(c, func(p *plan.Planner, now time.Duration) []string {
 		return slices.DeleteFunc(p.Peers.Watched(), func(name string) bool { return p.Peers.Silence(now, name) < awaitedAfter })
 	})
+	watchers := len(ask(c, (*plan.Planner).LivePeers))
+	silent = toCount(silent, c.Awaited(), watchers, rand.IntN)
 	unregistered, waits := c.unpinged(ctx)
 	counts := map[string]int{}
 	for _, wait := range waits {
@@ -46,6 +49,12 @@ func (c *Cluster) countAwaited(ctx context.Context) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.awaited = counts
+}
+
+// toCount picks the silent relays that rooms awaited in the last round, and any other by a lot that about one of its watchers draws.
+// A count reads all of a relay's rooms. After a zone's loss, each watcher's would add up to more than the rush's writes.
+func toCount(silent []string, last map[string]int, watchers int, draw func(n int) int) []string {
+	return slices.DeleteFunc(silent, func(name string) bool { return last[name] == 0 && draw(max(watchers, 1)) != 0 })
 }
 
 // unpinged lists what changes wait for outside the registry. The first of the live relays by name counts that for all.
