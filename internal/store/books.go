@@ -148,13 +148,13 @@ func (from reader) shelf(ctx context.Context, prefix string, revision int64) (sh
 }
 
 // sharedShelf makes one read for all who ask within a time.
-func (s *Store) sharedShelf(ctx context.Context, prefix string, revision int64, keptFor time.Duration) (shelf, error) {
+func (s *Store) sharedShelf(ctx context.Context, from reader, prefix string, revision int64, keptFor time.Duration) (shelf, error) {
 	type key struct {
 		prefix   string
 		revision int64
 	}
 	read, _ := s.shelves.LoadOrStore(key{prefix, revision}, sync.OnceValues(func() (shelf, error) {
-		found, err := s.reader().shelf(context.WithoutCancel(ctx), prefix, revision)
+		found, err := from.shelf(context.WithoutCancel(ctx), prefix, revision)
 		if err != nil {
 			keptFor = 0
 		}
@@ -185,7 +185,7 @@ func (s *Store) consult(ctx context.Context, r, stored *room.Room) (failed func(
 
 func (e *evidence) Books() (entries []room.Entry, pulse room.Millis) {
 	for _, relay := range e.of.Bookkeepers() {
-		found, err := e.store.sharedShelf(e.ctx, layout.Books+relay+"/", 0, booksKeptFor)
+		found, err := e.store.sharedShelf(e.ctx, reader{e.store.readShort, e.store.noteUnreadable}, layout.Books+relay+"/", 0, booksKeptFor)
 		entries, pulse, e.err = append(entries, found.of(*e.of)...), max(pulse, found.pulse), cmp.Or(e.err, err)
 	}
 	return entries, pulse

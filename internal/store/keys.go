@@ -22,9 +22,11 @@ func unwrittenSince(key string, revision int64) *pb.Compare {
 	return modified(key, pb.Compare_LESS, revision+1)
 }
 
-func getOp(key string) *pb.RequestOp {
-	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte(key)}}}
+func rangeOp(read *pb.RangeRequest) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: read}}
 }
+
+func getOp(key string) *pb.RequestOp { return rangeOp(&pb.RangeRequest{Key: []byte(key)}) }
 
 func prefixOp(prefix string) *pb.RequestOp {
 	op := getOp(prefix)

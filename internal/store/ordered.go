@@ -81,7 +81,12 @@ func (s *Store) read(ctx context.Context, request *pb.RangeRequest) (*pb.RangeRe
 	if request.Limit > 0 {
 		return s.readPage(ctx, request)
 	}
-	response, err := s.transact(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: request}}}})
+	return s.readShort(ctx, request)
+}
+
+// readShort makes one call where a page makes five. It is for a range with few keys, whatever its limit.
+func (s *Store) readShort(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
+	response, err := s.transact(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{rangeOp(request)}})
 	if err != nil {
 		return nil, err
 	}

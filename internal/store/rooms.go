@@ -141,17 +141,22 @@ func (s *Store) AssignedToOthers(ctx context.Context, known []string) (others []
 	slices.Sort(prefixes)
 	// Only the gaps between the known relays' keys are read, and those are nearly always empty.
 	from := []byte(layout.Assigned)
+	var gaps []*pb.RequestOp
 	for _, to := range append(prefixes, string(prefixEnd(layout.Assigned))) {
-		found, err := s.read(ctx, &pb.RangeRequest{Key: from, RangeEnd: []byte(to), KeysOnly: true})
+		gaps, from = append(gaps, rangeOp(&pb.RangeRequest{Key: from, RangeEnd: []byte(to), KeysOnly: true})), prefixEnd(to)
+	}
+	for some := range slices.Chunk(gaps, maxOps) {
+		found, err := s.transact(ctx, &pb.TxnRequest{Success: some})
 		if err != nil {
 			return nil, err
 		}
-		for _, kv := range found.Kvs {
-			if !layout.IsNotice(kv.Key) {
-				others = append(others, holderOf(kv))
+		for _, gap := range found.Responses {
+			for _, kv := range gap.GetResponseRange().Kvs {
+				if !layout.IsNotice(kv.Key) {
+					others = append(others, holderOf(kv))
+				}
 			}
 		}
-		from = prefixEnd(to)
 	}
 	return slices.Compact(others), nil
 }
