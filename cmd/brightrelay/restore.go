@@ -31,13 +31,15 @@ type restoreCommand struct {
 }
 
 func (c *restoreCommand) Run() error {
-	saved, unreadable, err := recovery.Read(c.File)
+	saved, err := recovery.Open(c.File)
 	if err != nil {
 		return fmt.Errorf("%s is not a usable backup: %w", c.File, err)
 	}
 	var total api.RestoreResult
 	var unconfirmed []pendingPage
-	rest := newPager(saved)
+	var unreadable error
+	rest := newPager(saved.Head)
+	rest.source = saved.Take
 	for more := true; more; {
 		page := rest.next()
 		// One lost relay must not keep the other pages from the store, so after one wait in vain the rest come later.
@@ -57,6 +59,7 @@ func (c *restoreCommand) Run() error {
 		total.Unreadable, total.Displaced = slices.Compact(append(total.Unreadable, result.Unreadable...)), append(total.Displaced, result.Displaced...)
 	}
 	pending := c.confirm(unconfirmed)
+	unreadable = errors.Join(saved.Unreadable(), unreadable)
 	if len(total.Unreadable) > 0 {
 		unreadable = errors.Join(unreadable, fmt.Errorf(
 			"the rooms %q were not restored, because their records in the store cannot be read: delete them, and restore again", total.Unreadable))
@@ -86,22 +89,38 @@ func (c *restoreCommand) warnOfUnknownHolders() {
 // pager cuts a backup into the pages of a restore: its rooms in parts, and then its backlog. The first has the archives and the holders, and each has some erasures.
 type pager struct {
 	rest api.BackupPage
-	run  string
-	done int // parts
+	// source, unless nil, gives the rooms that follow those.
+	source func(most int) []room.Room
+	run    string
+	done   int // parts
 	// These bound a page.
 	rooms, bytes int
 }
 
 func newPager(saved api.BackupPage) *pager {
-	var parts []room.Room
-	for _, r := range saved.Rooms {
-		parts = append(parts, r.Parts()...)
-	}
-	saved.Rooms = parts
+	saved.Rooms = partsOf(saved.Rooms)
 	return &pager{rest: saved, run: rand.Text(), rooms: api.MaxRestoreRooms, bytes: pageBytes}
 }
 
+func partsOf(rooms []room.Room) (parts []room.Room) {
+	for _, r := range rooms {
+		parts = append(parts, r.Parts()...)
+	}
+	return parts
+}
+
+// fill has a full page's parts at hand, or all that are left.
+func (p *pager) fill() {
+	for p.source != nil && len(p.rest.Rooms) < api.MaxRestoreRooms {
+		rooms := p.source(api.MaxRestoreRooms - len(p.rest.Rooms))
+		if p.rest.Rooms = append(p.rest.Rooms, partsOf(rooms)...); len(rooms) == 0 {
+			p.source = nil
+		}
+	}
+}
+
 func (p *pager) next() api.BackupPage {
+	p.fill()
 	page := p.rest
 	// A room's run goes by its place alone, so that a smaller page counts what a failed one has stored.
 	page.Run = fmt.Sprint(p.run, p.done/api.MaxRestoreRooms)
@@ -130,6 +149,7 @@ func (p *pager) pass(page api.BackupPage) bool {
 	p.rest.Rooms, p.rest.Backlog = p.rest.Rooms[len(page.Rooms):], p.rest.Backlog[len(page.Backlog):]
 	p.rest.Erasures, p.rest.Archives, p.rest.Names = p.rest.Erasures[len(page.Erasures):], nil, nil
 	p.rest.Jobs, p.rest.Holders = p.rest.Jobs[len(page.Jobs):], nil
+	p.fill()
 	return len(p.rest.Rooms)+len(p.rest.Backlog)+len(p.rest.Erasures)+len(p.rest.Jobs) > 0
 }
 

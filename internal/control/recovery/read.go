@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
@@ -18,60 +19,99 @@ import (
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
-// Read returns the rooms that can be restored, and says why each other cannot.
-func Read(path string) (saved api.BackupPage, unreadable, err error) {
+// Saved is a backup's file. Its rooms are decoded as they are taken, since they then need many times the memory.
+type Saved struct {
+	// Head has all but the rooms.
+	Head api.BackupPage
+
+	records                []excerpt
+	taken                  int
+	firsts                 map[string]excerpt // by ID
+	ofRooms, otherProblems []error
+}
+
+// Open fails unless the file is whole.
+func Open(path string) (*Saved, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return saved, nil, err
+		return nil, err
 	}
 	if data, err = textfile.UTF8(data); err != nil {
-		return saved, nil, err
+		return nil, err
 	}
 	if !utf8.Valid(data) { // the decoder would silently replace the bytes
-		return saved, nil, errors.New("it is not UTF-8; was it saved by an editor in another encoding?")
+		return nil, errors.New("it is not UTF-8; was it saved by an editor in another encoding?")
 	}
-	var backup File[json.RawMessage]
+	var backup File[excerpt]
 	if err := json.Unmarshal(data, &backup); err != nil {
-		return saved, nil, err
+		return nil, err
 	}
 	if backup.Version < Version || backup.Version > versionWithJobs {
-		return saved, nil, fmt.Errorf("it has version %d, and this program reads versions up to %d", backup.Version, versionWithJobs)
+		return nil, fmt.Errorf("it has version %d, and this program reads versions up to %d", backup.Version, versionWithJobs)
 	}
 	if backup.Rooms == nil { // which is also how a backup of none is written
 		if fieldsOf(data)["rooms"] == nil {
-			return saved, nil, errors.New(`it has no "rooms"`)
+			return nil, errors.New(`it has no "rooms"`)
 		}
 	}
-	if saved.Rooms = []room.Room{}; backup.Mark != "" {
-		saved.Marks = []string{backup.Mark}
+	s := &Saved{records: backup.Rooms, firsts: make(map[string]excerpt, len(backup.Rooms))}
+	head, problems := &s.Head, &s.otherProblems
+	if backup.Mark != "" {
+		head.Marks = []string{backup.Mark}
 	}
-	var problems []error
-	firsts := map[string]json.RawMessage{}
-	rooms, failures := decodeRooms(backup.Rooms)
-	for i, record := range backup.Rooms {
-		r, err := rooms[i], failures[i]
-		if first, twice := firsts[r.ID]; err == nil && twice {
-			if bytes.Equal(first, record) {
-				continue
+	head.Backlog = keepValid(backup.Backlog, "batch", "backlog", problems)
+	head.Jobs, head.Counter = keepValid(backup.Jobs, "entry", "jobs", problems), backup.Counter
+	head.Holders = keepValid(backup.Holders, "entry", "holders", problems)
+	head.Erasures = keepValid(backup.Erasures, "entry", "erasures", problems)
+	head.Names = keepValid(backup.Names, "entry", "archive_names", problems)
+	head.Archives = keepValid(backup.Archives, "entry", "archives", problems)
+	if head.Origin = backup.Origin; head.Origin == nil {
+		all := Saved{records: s.records, firsts: map[string]excerpt{}}
+		head.Origin = store.OriginOfRooms(all.Take(len(all.records)))
+	}
+	return s, nil
+}
+
+// Take returns up to so many of the next rooms that can be restored, and none only at the end.
+func (s *Saved) Take(most int) []room.Room {
+	sound := []room.Room{}
+	for len(sound) == 0 && s.taken < len(s.records) {
+		records := s.records[s.taken:min(s.taken+most, len(s.records))]
+		rooms, failures := decodeRooms(records)
+		sound = rooms[:0]
+		for i, record := range records {
+			s.taken++
+			r, err := rooms[i], failures[i]
+			if first, twice := s.firsts[r.ID]; err == nil && twice {
+				if bytes.Equal(first, record) {
+					continue
+				}
+				err = errors.New("an earlier room has the same ID")
 			}
-			err = errors.New("an earlier room has the same ID")
-		}
-		if err != nil {
-			var named struct{ ID string }
-			_ = json.Unmarshal(record, &named) // its place in the file will do
-			problems = append(problems, fmt.Errorf("room %d of the backup, %q, was not restored: %w", i+1, named.ID, err))
-		} else {
-			saved.Rooms, firsts[r.ID] = append(saved.Rooms, r), record
+			if err != nil {
+				var named struct{ ID string }
+				_ = json.Unmarshal(record, &named) // its place in the file will do
+				s.ofRooms = append(s.ofRooms, fmt.Errorf("room %d of the backup, %q, was not restored: %w", s.taken, named.ID, err))
+			} else {
+				sound, s.firsts[r.ID] = append(sound, r), record
+			}
 		}
 	}
-	saved.Backlog = keepValid(backup.Backlog, "batch", "backlog", &problems)
-	saved.Jobs, saved.Counter = keepValid(backup.Jobs, "entry", "jobs", &problems), backup.Counter
-	saved.Holders = keepValid(backup.Holders, "entry", "holders", &problems)
-	saved.Erasures = keepValid(backup.Erasures, "entry", "erasures", &problems)
-	saved.Names = keepValid(backup.Names, "entry", "archive_names", &problems)
-	saved.Archives = keepValid(backup.Archives, "entry", "archives", &problems)
-	saved.Origin = cmp.Or(backup.Origin, store.OriginOfRooms(saved.Rooms))
-	return saved, errors.Join(problems...), nil
+	return sound
+}
+
+// Unreadable says why each thing that has been passed over cannot be restored.
+func (s *Saved) Unreadable() error { return errors.Join(slices.Concat(s.ofRooms, s.otherProblems)...) }
+
+// Read returns all of a file at once.
+func Read(path string) (all api.BackupPage, unreadable, err error) {
+	s, err := Open(path)
+	if err != nil {
+		return all, nil, err
+	}
+	all = s.Head
+	all.Rooms = s.Take(len(s.records))
+	return all, s.Unreadable(), nil
 }
 
 func keepValid[T interface{ Validate() error }](items []T, noun, list string, problems *[]error) (valid []T) {
@@ -86,7 +126,7 @@ func keepValid[T interface{ Validate() error }](items []T, noun, list string, pr
 }
 
 // decodeRooms uses every core, since a year's attendance takes a minute on one.
-func decodeRooms(records []json.RawMessage) ([]room.Room, []error) {
+func decodeRooms(records []excerpt) ([]room.Room, []error) {
 	rooms, failures := make([]room.Room, len(records)), make([]error, len(records))
 	var decoding errgroup.Group
 	decoding.SetLimit(runtime.GOMAXPROCS(0))
@@ -110,8 +150,16 @@ func decodeRoom(record []byte) (r room.Room, err error) {
 	return r, err
 }
 
+// excerpt is json.RawMessage without the copy. It is only for json.Unmarshal, of bytes that never change.
+type excerpt []byte
+
+func (e *excerpt) UnmarshalJSON(value []byte) error {
+	*e = value
+	return nil
+}
+
 // jsonFields are those of an object, as the file spells them.
-type jsonFields map[string]json.RawMessage
+type jsonFields map[string]excerpt
 
 // fieldsOf has none for what is no object.
 func fieldsOf(object []byte) (fields jsonFields) {

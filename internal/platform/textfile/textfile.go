@@ -3,6 +3,7 @@ package textfile
 
 import (
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -18,6 +19,9 @@ func Decode(data []byte) (string, error) {
 
 // UTF8 undoes a BOM and UTF-16, and leaves the text as it is.
 func UTF8(data []byte) ([]byte, error) {
+	if len(data) > 0 && data[0] < utf8.RuneSelf { // no BOM, so a backup of gigabytes is not copied
+		return data, nil
+	}
 	decoded, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	return decoded, err
 }
