@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -72,22 +71,9 @@ func (a *admin) connect() error {
 
 func (a *admin) trust() *tls.Config {
 	if a.Keys == "" {
-		return trusting("")
+		return pki.Trusting("")
 	}
-	return trusting(filepath.Join(a.Keys, pki.CAFile))
-}
-
-// trusting reads the system's authorities and those in a file, if there is one, as they are now.
-func trusting(file string) *tls.Config {
-	roots := fresh.SystemRoots()
-	if roots == nil {
-		roots, _ = x509.SystemCertPool() // a system with none can still trust ca.crt
-	}
-	roots = cmp.Or(roots, x509.NewCertPool()).Clone()
-	if authority, err := pki.ReadCertificates(file); err == nil {
-		roots.AppendCertsFromPEM(authority)
-	}
-	return &tls.Config{RootCAs: roots}
+	return pki.Trusting(filepath.Join(a.Keys, pki.CAFile))
 }
 
 func checkNodeURLs(flag string, urls ...string) error {

@@ -52,7 +52,7 @@ func (c *gatewayCommand) Run() error {
 	defer logqueue.Stderr().Flush()
 	ctx, log := untilSignal(), slog.New(slog.NewJSONHandler(logqueue.Stderr(), nil))
 	most := cmp.Or(int(c.MaxPrograms), programsPerCore*runtime.GOMAXPROCS(0))
-	g := gateway.New(gateway.Config{URLs: urls, Trust: func() *tls.Config { return trusting(c.CA) }, MaxPrograms: most, Log: log})
+	g := gateway.New(gateway.Config{URLs: urls, Trust: func() *tls.Config { return pki.Trusting(c.CA) }, MaxPrograms: most, Log: log})
 	defer g.Close()
 
 	listener, err := net.Listen("tcp", c.Listen)
