@@ -41,7 +41,7 @@ If [every node's disk goes back with the store](bugs/unnoticed-snapshot-forgets-
 | --- | --- |
 | `unknown-holders` whenever a node starts alone on a new disk | By reasoning: it misses disks that went back, and stops all erasures after each restart of nodes that have no disk. |
 | One count of all listings, in the store and in the archive | By reasoning: a recorder that starts after the return overtakes it. |
-| **A marker for each spool, and a note in the store of each that was forgotten** | Chosen. The operator's `holders forget` reaches no archive, so the note tells a spent marker from a lost spool. The next erasure removes that marker. |
+| **A marker for each spool, and a note in the store of each that was forgotten** | Chosen. The operator's `holders forget` reaches no archive, so the note tells a spent marker from a lost spool. Any recorder removes that marker within a minute, since a rebuild loses the note. |
 
 ## Jobs
 

@@ -15,4 +15,4 @@ The bytes of the store, the nodes and the archive are then those of a plain rest
 
 **Test.** `TestAnErasureWaitsForASpoolThatASnapshotLacks` and `TestOnlyASpoolThatTheStoreHasNoRecordOfIsRecalled`. `TestAnErasureWaitsForASpoolThatLeftNoTrace` is expected to fail.
 
-**Cost.** A listing of the markers for each round of erasures at an archive, and by each recorder each 20 s. The store keeps a key of about 70 bytes for each spool that has ever left.
+**Cost.** A listing of the markers for each round of erasures at an archive, and by each recorder each 20 s. Each recorder also has the store check them once a minute. The store keeps a key of about 70 bytes for each spool that has ever left.

@@ -187,7 +187,7 @@ func (r *round) apply(ctx context.Context, work room.Work) (p room.Progress, tri
 // recall has an archive look for lost spools once for all the jobs that it knows of.
 func (r *round) recall(ctx context.Context, counter room.JobNumber, j room.Job) (err error) {
 	if r.Holder.Kind == r.Holder.Kind.Archive() && !j.Reports && r.recalled < j.Number {
-		if err = r.recallSpools(ctx); err == nil {
+		if err = r.RecallSpools(ctx); err == nil {
 			r.recalled = counter
 		}
 	}

@@ -62,8 +62,8 @@ func withdrawMarkers(ctx context.Context, place Archive, markers []room.SpoolMar
 	}
 }
 
-// recallSpools passes over markers that these keys may not list. The recorders' may.
-func (h Holding) recallSpools(ctx context.Context) error {
+// RecallSpools has the store list the lost ones, and removes spent markers. It passes over those that these keys may not list.
+func (h Holding) RecallSpools(ctx context.Context) error {
 	markers, err := spoolMarkers(ctx, h.Place)
 	if errors.Is(err, fs.ErrPermission) {
 		return nil

@@ -75,6 +75,22 @@ func (s *Service) markSpool(ctx context.Context) error {
 	return err
 }
 
+// recallEvery spent markers are removed, so that a rebuilt store does not wait for spools that its predecessor had forgotten.
+const recallEvery = time.Minute
+
+func (s *Service) recallSpools(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, recallEvery)
+	defer cancel()
+	if !s.enlisted.Load() {
+		return nil
+	}
+	h, err := HoldingOf(registry{s}).At(ctx, s.Archive)
+	if err != nil {
+		return err
+	}
+	return h.RecallSpools(ctx)
+}
+
 // leaveHolders is for an empty spool. Erasures would otherwise wait for the next recorder there.
 func (s *Service) leaveHolders(ctx context.Context) {
 	self := s.self.Load()

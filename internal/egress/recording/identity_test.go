@@ -113,3 +113,17 @@ func TestAnErasureWaitsForASpoolThatASnapshotLacks(t *testing.T) {
 		})
 	}
 }
+
+func TestAStoreThatIsNewToTheArchiveDoesNotWaitForAForgottenSpool(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		putBack, crashed := w.registry.Snapshot(), w.start(t.TempDir(), sound)
+		time.Sleep(5 * time.Second)
+		id := w.registry.Waiting(room.Job{Number: room.MaxJobNumber})[0].ID
+		crashed.kill()
+		w.start(t.TempDir(), sound)
+		check(t, w.registry.ForgetHolder(t.Context(), id, ""))
+		time.Sleep(2 * recallEvery)
+		putBack()
+		w.wantWaiting(w.erase(room.Job{}), time.Minute)
+	})
+}

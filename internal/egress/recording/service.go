@@ -126,6 +126,7 @@ func (s *Service) Run(ctx context.Context) error {
 	})
 	s.chore(ctx, spoolsEvery, s.tendSpools, "a spool cannot be taken over")
 	s.chore(ctx, spoolsEvery, s.markSpool, "the archive does not show this spool")
+	s.chore(ctx, recallEvery, s.recallSpools, "the archive's list of spools cannot be checked")
 	s.chore(ctx, flushEvery, s.ledger.reviewAll, "the archive cannot be checked for erasures")
 	s.chore(ctx, promptEvery, s.announcePromptly, "a recording will be announced later")
 	s.chore(ctx, leftoversEvery, s.announceLeftovers, "a recording will be announced later")
