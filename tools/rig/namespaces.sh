@@ -34,3 +34,10 @@ start_relays() { # how many
 		done
 	done
 }
+
+# Each client's media comes from one of 200 networks.
+spread_homes() {
+	local homes
+	homes=$(for i in {0..199}; do echo "$i : 198.18.$i.1"; done | paste -sd,)
+	nft -f - <<<"table ip homes { chain out { type nat hook postrouting priority 100; udp dport 7450 snat to numgen inc mod 200 map { $homes }; }; }"
+}
