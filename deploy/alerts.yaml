@@ -96,7 +96,7 @@ groups:
         annotations:
           summary: Lessons cannot start, because every relay is drained or unfit.
       - alert: RoomsKeepMoving
-        expr: sum(rate(brightrelay_cluster_events_total{event=~"takeovers_(dead|storeless|complaint|deaf|starved)"}[2m])) > 0.1
+        expr: sum(rate(brightrelay_cluster_events_total{event=~"takeovers_(dead|storeless|complaint|deaf|starved|congested)"}[2m])) > 0.1
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -11,11 +11,14 @@ func (p *Peer) Delivery() Delivery {
 	return Delivery{Reported: p.down.path.Feedback.Total().All, Confirmed: down.All - down.Lost}
 }
 
-// Queued reports whether the peer's last report shows a long queue. On a path that began behind one, no round trip has been short.
-func (p *Peer) Queued() bool {
+// Queue is the one that the peer's last report shows, or zero unless it is long. On a path that began behind one, no round trip has been short.
+func (p *Peer) Queue() time.Duration {
 	const longQueue, longestPath = 100 * ms, 400 * ms
 	last, least := p.down.path.RoundTrips()
-	return last-min(least, longestPath) > longQueue
+	if queue := last - min(least, longestPath); queue > longQueue {
+		return queue
+	}
+	return 0
 }
 
 // Losing reports whether the peer has lately missed a packet. That spans enough of even thin media to show a loss of a few percent.

@@ -25,3 +25,18 @@ func TestAPeerIsLosingForTwoSecondsAfterItHasMissedAPacket(t *testing.T) {
 		}
 	}
 }
+
+func TestAReportThatComesTooLateForItsPacketsShowsAQueueAndNoSilence(t *testing.T) {
+	p := newPair(t, DefaultBudget)
+	p.play(15 * time.Second)
+	packet, _ := wire.AppendArrivalReport(nil, wire.ArrivalReport{Arrivals: []time.Duration{ms, 2 * ms}})
+	p.viewer.ReceiveRTCP(p.now, packet)
+	heardAt := p.now
+	if p.viewer.LastFeedback() != heardAt || p.viewer.Queue() < 9*time.Second {
+		t.Errorf("at %v the last feedback is of %v, behind %v", p.now, p.viewer.LastFeedback(), p.viewer.Queue())
+	}
+	p.play(time.Second)
+	if p.viewer.ReceiveRTCP(p.now, packet); p.viewer.LastFeedback() != heardAt {
+		t.Error("a repeat of it counted")
+	}
+}

@@ -104,8 +104,8 @@ type Hub struct {
 	congested    atomic.Bool
 	confined     atomic.Bool
 	brief        atomic.Bool
-	spared       atomic.Bool
 	queuedPlaces atomic.Uint64
+	queue        atomic.Int64
 
 	// mu is never held while a runner's lock is taken.
 	mu       sync.Mutex

@@ -73,8 +73,8 @@ func (h *Hub) Unheard(keepsUp, rationed bool, heartbeats reach.Heartbeats) (unhe
 	}
 	h.crowds.EndTurn(now)
 	h.congestion.AddHeartbeats(heartbeats)
-	h.spared.Store(h.congestion.Spared())
 	h.queuedPlaces.Store(math.Float64bits(h.congestion.QueuedPlaces()))
+	h.queue.Store(int64(h.congestion.Queue()))
 	h.congested.Store(h.congestion.EndTurn(now))
 	h.confined.Store(h.congestion.Confined())
 	h.brief.Store(h.congestion.Brief())
@@ -90,11 +90,11 @@ func (h *Hub) Confined() bool { return h.confined.Load() }
 // Brief reports whether it may have been a hitch.
 func (h *Hub) Brief() bool { return h.brief.Load() }
 
-// Spared reports whether most clients were getting every packet then.
-func (h *Hub) Spared() bool { return h.spared.Load() }
-
 // QueuedPlaces is what reach.Congestion said of those then.
 func (h *Hub) QueuedPlaces() float64 { return math.Float64frombits(h.queuedPlaces.Load()) }
+
+// Queue is the median client's, likewise.
+func (h *Hub) Queue() time.Duration { return time.Duration(h.queue.Load()) }
 
 // warmAfter prepares the cache for the peers that follow the first. Each is cold, and a relay has thousands.
 func warmAfter(peers []*peer) {

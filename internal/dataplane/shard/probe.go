@@ -33,8 +33,8 @@ type Contact struct {
 	RoundTrip time.Duration
 	// Tunnelled says that the path is through TURN, where an outage delays packets and loses none.
 	Tunnelled bool
-	// Queued says that the client's last report came far later than its path's round trip explains.
-	Queued bool
+	// Queue is how much later the client's last report came than its path's round trip explains, or zero unless that is much.
+	Queue time.Duration
 	// Losing says that it has reported a lost packet in the last 2 s.
 	Losing bool
 }
@@ -46,7 +46,7 @@ func (s *Session) Contact() (Contact, bool) {
 	return Contact{
 		SinceFeedback: now - fedBack, SinceAny: now - max(fedBack, replied), SinceMove: now - time.Duration(s.moved.Load()),
 		Replies: s.replies.Load(), RoundTrip: time.Duration(s.roundTripMS.Load()) * time.Millisecond, Tunnelled: s.tunnelled.Load(),
-		Queued: s.queued.Load(), Losing: s.losing.Load(),
+		Queue: time.Duration(s.queue.Load()), Losing: s.losing.Load(),
 	}, fedBack != 0
 }
 
@@ -58,8 +58,8 @@ func (s *Session) noteFeedback(arrival time.Duration) {
 	}
 	s.reportedAt = at
 	s.noteSilentFrom()
-	if queued := s.peer.Queued(); queued != s.queued.Load() {
-		s.queued.Store(queued)
+	if queue := int64(s.peer.Queue()); queue != s.queue.Load() {
+		s.queue.Store(queue)
 	}
 	if losing := s.peer.Losing(arrival); losing != s.losing.Load() {
 		s.losing.Store(losing)

@@ -27,7 +27,8 @@ type Session struct {
 	replies                        atomic.Uint64 // to probes
 	roundTripMS                    atomic.Uint32
 	ended, tunnelled, provenWide   atomic.Bool
-	hasChannel, queued, losing     atomic.Bool
+	hasChannel, losing             atomic.Bool
+	queue                          atomic.Int64
 
 	// These belong to the shard's thread. Every packet needs those before srtp.
 	shard     *shard

@@ -77,6 +77,7 @@ func (p *Path) Read(now time.Duration, report wire.RTCP, scratch []wire.Arrival,
 // does report, from behind a queue, so the link turns dark and stays so until that has drained.
 func (p *Path) onTooLate(now time.Duration, end int64) {
 	p.unreported, p.reportedAt, p.silence.heardAt = end, cmp.Or(p.reportedAt, now), unit.Never
+	p.confirmedAt, p.lastRTT = now, longestWait
 }
 
 // onNews takes the first word of a send.

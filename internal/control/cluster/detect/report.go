@@ -35,6 +35,8 @@ type Report struct {
 	Congested bool `json:"congested,omitempty"`
 	// Queued says that it knows that queue to be its own, and still there.
 	Queued bool `json:"queued,omitempty"`
+	// Excess is the streams that should leave it, for that queue to drain.
+	Excess int `json:"excess,omitempty"`
 	// Strain is how often its own delay has halved the pace at which it takes new lessons.
 	Strain float64 `json:"strain,omitempty"`
 	// Dropped says that it has lost heartbeats within the last minute, as it would behind a full network.

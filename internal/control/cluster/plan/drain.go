@@ -80,9 +80,9 @@ func (p *Planner) reasonToDrain(now time.Duration, owner string) Cause {
 		return Draining
 	case r.Starved || entry.Region != p.self.Region || p.hostsStore(p.self.Name):
 		return ""
-	case r.Congested && r.Limit == 0 && p.overload.common() && p.overload.lasts(owner) && p.farLighter(now, r, 1): // no relay is calm enough to even out then
-		return Overloaded
-	case p.excess(now, owner, r) > 0 || r.Crowded != "" && p.calm(now):
+	case r.Excess > 0 && p.recovered(now) && !p.Lossy(now):
+		return Congested
+	case p.excess(now, owner, r) > 0 || p.evensWithSpent(now, r) || r.Crowded != "" && p.calm(now):
 		return Uneven
 	}
 	return ""
@@ -105,7 +105,7 @@ func (p *Planner) excess(now time.Duration, owner string, theirs detect.Report) 
 		least = max(evenedShare*float64(theirs.Reserved), evenStreams/2)
 	}
 	switch {
-	case excess <= least:
+	case excess <= least || !p.burden.allows(ours.Reserved+evenStreams):
 		delete(unevenSince, owner)
 	case evening:
 		return excess
@@ -143,7 +143,7 @@ func (d *drainRound) takes(h *held, why Cause, present room.Presence) bool {
 	if why.optional() {
 		// Only this owner knows which clients have left a former one.
 		settled := streams > 0 && ready == len(h.Clients) && d.now-max(h.since, h.namedAt) > evenAfterMove && len(h.Former) == 0
-		gains := why == Uneven && d.evens(h) || why == Far && h.Surveys(d.p.self.Name) && isNearer(h.Survey.Links, present.Links)
+		gains := why == Congested || why == Uneven && d.evens(h) || why == Far && h.Surveys(d.p.self.Name) && isNearer(h.Survey.Links, present.Links)
 		takes, needsProof = settled && d.rooms < evenPerRound && d.fits(streams, d.limitFor(h)) && gains, true
 	} else {
 		if d.now-h.drainingAt > drainEndsAfter {
@@ -232,7 +232,8 @@ func (d *drainRound) limitFor(h *held) int {
 func (d *drainRound) evens(h *held) bool {
 	owner, _ := d.p.reportOf(d.now, h.Owner)
 	excess, taken := d.p.excess(d.now, h.Owner, owner), d.from[h.Owner]
-	return h.ID == owner.Crowded || float64(cost(h.Room)) <= excess && (taken == 0 || taken+float64(cost(h.Room)) <= excess/evenSteps)
+	return h.ID == owner.Crowded || d.p.evensWithSpent(d.now, owner) && d.p.lighter(owner, d.streams+cost(h.Room)) ||
+		float64(cost(h.Room)) <= excess && (taken == 0 || taken+float64(cost(h.Room)) <= excess/evenSteps)
 }
 
 // chooseCrowded offers the standbys one room of a shard that has long shed video, or is far busier than the others.

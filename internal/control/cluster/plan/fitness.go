@@ -41,7 +41,11 @@ func (f *fitness) fault() string {
 }
 
 // SetPortFault says why clients cannot reach this relay's media, or with "" that they can.
-func (p *Planner) SetPortFault(fault string) { p.fitness.portFault = fault }
+func (p *Planner) SetPortFault(fault string) {
+	if fault == "" || !p.late() {
+		p.fitness.portFault = fault
+	}
+}
 
 // SetTokenKeys names the keys that this relay has.
 func (p *Planner) SetTokenKeys(keys token.KeyIDs) { p.fitness.keys = keys }

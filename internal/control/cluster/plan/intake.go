@@ -63,9 +63,7 @@ func (p *Planner) noteIntake(now time.Duration) {
 	case p.network.overflowing || p.OwnQueue(now) > 0:
 		rate = queueStrain
 	case p.network.full && p.network.overflow.present(now):
-		if !p.health.Spared { // a full network drops media too
-			rate = max(rate, lossStrain)
-		}
+		rate = max(rate, lossStrain)
 	case p.network.full || p.shortage.present(now) && p.health.People > 0:
 		rate = max(rate, shortStrain)
 	}
@@ -75,7 +73,7 @@ func (p *Planner) noteIntake(now time.Duration) {
 	if rate < 0 && rations {
 		rate *= rationedCalm
 	}
-	p.intake.halted = p.network.full || rations && isSpent
+	p.intake.halted = p.network.full || p.health.QueuedPlaces >= mostPlaces || rations && isSpent
 	p.intake.note(now, rate, p.cores(), p.rooms.reserved-p.rooms.awaited)
 }
 

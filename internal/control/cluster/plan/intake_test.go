@@ -72,12 +72,16 @@ func TestAStrainedPeerGetsOnlyThisRelaysPartOfItsPace(t *testing.T) {
 func TestARelayBehindItsOwnQueueShedsItsOverheadEvenAlone(t *testing.T) {
 	f := newFixture(3)
 	may := func(canWait bool) bool { return f.MayCall(f.now, "n1", 200*time.Millisecond, canWait) }
+	f.report("n1", func(r *detect.Report) { r.Strain = 1 })
 	f.health.Congested, f.health.People = true, 100
 	if f.run(time.Second); f.RationsPackets(f.now) || f.OwnQueue(f.now) > 0 || !may(true) {
 		t.Error("one school's queue passed for the relay's")
 	}
 	if f.queueFor(time.Second); may(true) || !may(false) {
 		t.Errorf("it makes a call that can wait: %v, and one that cannot: %v", may(true), may(false))
+	}
+	if !f.MayCall(f.now, "n2", 200*time.Millisecond, true) {
+		t.Error("it cannot learn when a calm standby is ready for its rooms")
 	}
 	if f.health.Congested = true; !f.RationsPackets(f.now) {
 		t.Error("it does not ration packets")

@@ -57,10 +57,14 @@ func (p *Planner) noteNetwork(now time.Duration) {
 	}
 	lasts := p.overload.common() && now-max(p.overload.spells[p.self.Name].since, n.excusedAt) >= believedAfter
 	believed := !p.health.Confined && !p.health.Brief && (n.remembered(now) || lasts)
-	full := p.health.Congested && p.health.People > 0 && (believed || p.HeartbeatsQueue(now) || p.HeartbeatsDrop(now) || p.clientsQueue(now))
+	// Congestion outlasts its cause by seconds. That closes a relay only after a queue of its own has stood, and not after a hitch or a burst.
+	shows := believed && (p.health.Queue > 0 || n.overflow.present(now) || now-n.queuedAt < queueRecalled) || p.HeartbeatsQueue(now) || p.HeartbeatsDrop(now) || p.clientsQueue(now)
+	full := p.health.Congested && p.health.People > 0 && shows
+	var queue time.Duration
 	if p.OwnQueue(now) > 0 {
-		n.queuedAt = now
+		n.queuedAt, queue = now, p.health.Queue
 	}
+	p.burden.note(now, queue, p.rooms.reserved)
 	if n.full = full; full {
 		n.congestedAt = now
 	}
@@ -69,11 +73,8 @@ func (p *Planner) noteNetwork(now time.Duration) {
 	}
 }
 
-// amongFullNetworks reports whether this relay's network has lately been full, or others' are.
-func (p *Planner) amongFullNetworks(now time.Duration) bool {
-	congested := func(r detect.Report) bool { return r.Congested }
-	return p.network.remembered(now) || p.overload.common() && (p.health.Congested || p.anyPeer(now, congested))
-}
+// late reports whether clients reach this relay, but through a queue. Whoever gives up on one of its ports then proves nothing.
+func (p *Planner) late() bool { return p.health.Congested && !p.health.Confined }
 
 // HeartbeatsQueue reports whether this relay's heartbeats wait in a queue, and not for its own processor.
 func (p *Planner) HeartbeatsQueue(now time.Duration) bool {
@@ -122,10 +123,11 @@ func (p *Planner) clientsQueue(now time.Duration) bool {
 	return p.health.QueuedPlaces >= mostPlaces && now-p.network.placesClearAt >= placesStand
 }
 
-// MayCall reports whether to make a call that is given up after CallWithin. One that can wait is
-// held back while a queue stands at either end, or heartbeats take longer than that.
+// MayCall reports whether to make a call that is given up after CallWithin. One that can wait is held back while a queue
+// stands at either end, or heartbeats take longer than that. But a relay behind a queue must learn when a calm peer is ready for its rooms.
 func (p *Planner) MayCall(now time.Duration, peer string, near time.Duration, canWait bool) bool {
-	inVain := canWait && (p.network.queued(now) || p.Peers.LastReport(peer).Queued || p.Peers.RoundTrip(peer) > p.CallWithin(peer, near))
+	r := p.Peers.LastReport(peer)
+	inVain := canWait && (p.network.queued(now) && r.Strain > 0 || r.Queued || p.Peers.RoundTrip(peer) > p.CallWithin(peer, near))
 	return !inVain && (p.Peers.Verdict(now, peer) == detect.Alive || p.Peers.Unknown(now, peer))
 }
 

@@ -29,7 +29,7 @@ func TestCongestionThatOnlyClientsShowRefusesLessonsOnceItLasts(t *testing.T) {
 		{true, 12 * time.Second, ErrNotNow},
 		{false, 5 * time.Second, nil},
 	} {
-		f.health.Congested, f.health.People = step.congested, 50
+		f.health.Congested, f.health.Queue, f.health.People = step.congested, time.Second, 50
 		f.run(step.lasts)
 		f.rooms.age(f.now)
 		if _, err := f.begin(2); !errors.Is(err, step.want) {
@@ -47,7 +47,7 @@ func beginBesideASchool(othersSpared bool) error {
 	for name := range f.reports {
 		f.report(name, func(r *detect.Report) { r.Congested, r.People, r.Limit = true, 50, 0 })
 	}
-	f.health.Congested, f.health.Confined, f.health.People = true, othersSpared, 50
+	f.health.Congested, f.health.Confined, f.health.Queue, f.health.People = true, othersSpared, time.Second, 50
 	f.run(24 * time.Second)
 	f.rooms.age(f.now)
 	_, err := f.begin(2)

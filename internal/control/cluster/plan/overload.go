@@ -13,9 +13,7 @@ import (
 const (
 	// commonAmong relays in view must have been short within shunFor, or both of the last two.
 	commonAmong = 3
-	// A full network is relieved once it has outlasted the congestion that a blip leaves.
-	relievedAfter = 10 * time.Second
-	// A shortage shows a second or two late. So in each second a relay adds one room in reliefOneIn to its own.
+	// A shortage shows a second or two late. So in each second a relay takes one room in reliefOneIn of those that it or the owner has.
 	reliefOneIn = 50
 )
 
@@ -57,10 +55,6 @@ func (p *Planner) noteShortages(now time.Duration) {
 
 func (o *overload) common() bool { return len(o.spells) >= commonAmong || o.everywhere }
 
-func (o *overload) lasts(relay string) bool {
-	return o.spells[relay].last-o.spells[relay].since >= relievedAfter
-}
-
 func (o *overload) wasShort(relay string) bool { return o.spells[relay] != spell{} }
 
 // RationsPackets reports whether this relay must make do with a full network, since its rooms have nowhere to go, or the queue is its own.
@@ -88,8 +82,10 @@ func (p *Planner) mayBeOverloaded(now time.Duration, peer string) bool {
 func (p *Planner) relievesOverload(why Cause, owner string) bool {
 	r := p.Peers.LastReport(owner)
 	switch why {
+	case Congested, Uneven:
+		return r.Excess > 0 || r.Strain >= spentStrain
 	case Complaint, Overloaded:
-		return p.overload.common() && (r.Starved || r.Congested)
+		return r.Queued || p.overload.common() && (r.Starved || r.Congested)
 	case Deaf, Storeless: // a real cut from its clients ends a relay's congestion
 		return p.overload.common() && r.Congested
 	case Draining: // its loss outlasts a full network, and a few rooms less may cure that
@@ -115,21 +111,31 @@ func (p *Planner) isLastChoice(name string, r detect.Report) bool {
 	return (r.Shunned || r.Congested) && !p.sharesOverload(name, r)
 }
 
-// farLighter reports whether this relay would carry far less than a peer, for their cores, with so many more streams.
-func (p *Planner) farLighter(now time.Duration, peer detect.Report, more int) bool {
-	own := p.Report(now)
-	return float64(own.Reserved+more)*peer.Cores <= (1-evenAtOnce)*float64(peer.Reserved)*own.Cores
+// recovered reports whether this relay has shown that it could carry more for one that is short.
+func (p *Planner) recovered(now time.Duration) bool {
+	return now-max(p.overload.spells[p.self.Name].last, p.shortage.starvedAt) >= provenAfter && p.takesNow()
+}
+
+// lighter reports whether this relay would carry far less than a peer, for their cores, with so many more streams. Its network must bear them.
+func (p *Planner) lighter(peer detect.Report, more int) bool {
+	load := p.rooms.reserved + more
+	return float64(load)*peer.Cores <= (1-evenAtOnce)*float64(peer.Reserved)*p.cores() && p.burden.allows(load)
 }
 
 // mayRelieve reports whether this relay can take a room from such an owner now.
-func (p *Planner) mayRelieve(now time.Duration, h *held) bool {
-	o := &p.overload
-	recovered := now-max(o.spells[p.self.Name].last, p.shortage.starvedAt) >= provenAfter
-	owner := p.Peers.LastReport(h.Owner)
-	betterOff := !o.wasShort(p.self.Name) || p.intake.strain == 0 && owner.Strain >= spentStrain || p.farLighter(now, owner, cost(h.Room))
-	return now >= o.nextRelief && recovered && betterOff && p.takesNow()
+func (p *Planner) mayRelieve(now time.Duration, h *held, why Cause) bool {
+	o, owner, due := &p.overload, p.Peers.LastReport(h.Owner), p.overload.nextRelief
+	betterOff := !o.wasShort(p.self.Name) || owner.Strain >= p.intake.strain+spentStrain || p.lighter(owner, cost(h.Room))
+	if why == Complaint { // it goes ahead of the pace, and so first. But behind its owner's queue any room would complain.
+		due, betterOff = due-time.Second, betterOff && (!owner.Queued || owner.Excess > 0)
+	}
+	return now >= due && betterOff && p.recovered(now)
 }
 
-func (p *Planner) noteRelief(now time.Duration) {
-	p.overload.nextRelief = max(p.overload.nextRelief, now-drainEvery) + time.Second/time.Duration(1+p.rooms.owned/reliefOneIn)
+func (p *Planner) noteRelief(now time.Duration, owner detect.Report) {
+	rooms := max(p.rooms.owned, owner.Rooms)
+	if !owner.Starved { // a queue shows sooner than starvation
+		rooms *= 2
+	}
+	p.overload.nextRelief = max(p.overload.nextRelief, now-drainEvery) + time.Second/time.Duration(1+rooms/reliefOneIn)
 }

@@ -98,7 +98,7 @@ func TestAFullNetworkIsRelievedByARelayThatCarriesFarLess(t *testing.T) {
 		f.health.Starved, f.health.People = true, 200
 		f.starve(3, 50)
 		f.health.Starved = false
-		f.report("n1", func(r *detect.Report) { r.Starved, r.Congested, r.Reserved, r.Limit = false, true, theirs, 0 })
+		f.report("n1", func(r *detect.Report) { r.Starved, r.Congested, r.Reserved, r.Strain = false, true, theirs, mostStrain })
 		if taken := f.takeFor(30*time.Second, nil); taken != want {
 			t.Errorf("with 200 streams, it took %d pairs from a relay with %d", taken, theirs)
 		}

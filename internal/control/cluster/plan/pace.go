@@ -8,7 +8,7 @@ import (
 )
 
 // Each change of standby costs a write, and most a handshake for every client. While a zone is lost or coming back,
-// or joins wait for the store, a room that still has a standby can wait. So a fault makes no rush of its own. See journal/three-zones.md.
+// joins wait for the store, or the owner is strained, a room that still has a standby can wait. So a fault makes no rush of its own. See journal/three-zones.md.
 const (
 	// standbysPerRound is for rooms that cannot wait: 200 a second.
 	standbysPerRound = 50
@@ -28,7 +28,7 @@ func (l *lineup) pace(h *held, standbys []*standby, onTrial, storeBusy bool) int
 		slow = min(slow, 1)
 	}
 	leaving := p.Draining() || p.shortage.starved(l.now) || slices.ContainsFunc(standbys, func(s *standby) bool { return s.draining })
-	scarce := storeBusy || p.zones.silentWithin(l.now, repairsTake)
+	scarce := storeBusy || p.intake.strain > 0 || p.zones.silentWithin(l.now, repairsTake)
 	canWait := scarce && !leaving && !onTrial && slices.ContainsFunc(standbys, (*standby).works)
 	switch settling := l.now-h.since < settleFor; {
 	case canWait && (p.zones.justLost(l.now) || storeBusy && p.health.StoreBehind), settling && h.SecondStandby != "":

@@ -32,10 +32,11 @@ type Health struct {
 	Stall                       time.Duration
 	Starved, Saturated, Lagging bool
 	// Congested says that most of its clients are behind a queue, Confined that half of their places are not, and Brief that it may be a hitch.
-	// QueuedPlaces is the share of those that report a queue, or zero if they are few. Spared says that most clients lose no packet.
-	Congested, Confined, Brief, Spared bool
-	QueuedPlaces                       float64
-	Capacity                           int // as measured
+	// QueuedPlaces is the share of those that report a queue, or zero if they are few.
+	Congested, Confined, Brief bool
+	QueuedPlaces               float64
+	Queue                      time.Duration // the median client's
+	Capacity                   int           // as measured
 	// Reserve is the part of that which new lessons must leave, even if no neighbour's death could need it.
 	Reserve int
 	// Margin is the part that a neighbour's death must leave, in case the cores slow down too.
@@ -85,6 +86,7 @@ type Planner struct {
 	network        network
 	intake         intake
 	jam            jam
+	burden         burden
 	crowded        string // a room
 	crowdedAt      time.Duration
 	// The times of the last of each. Unreached is word that no client reaches this relay.
@@ -192,7 +194,7 @@ func (p *Planner) Report(now time.Duration) detect.Report {
 		Unfit: p.Unfit(), Missed: p.reach.missed(), Unsignalled: p.reach.unsignalled(), Trial: p.reach.trial, TokenKeys: string(p.fitness.keys),
 		Starved: p.shortage.starved(now), Saturated: p.shortage.saturated(now), Halting: p.shortage.halting(now), Away: p.shortage.away,
 		Lagging: p.shortage.lagging(now), Congested: p.health.Congested, Queued: p.network.queued(now), Delivers: p.health.Delivers,
-		Strain: math.Ceil(10*p.intake.strain) / 10, Wary: !p.invites(), Jammed: p.jam.present(now),
+		Strain: math.Ceil(10*p.intake.strain) / 10, Wary: !p.invites(), Jammed: p.jam.present(now), Excess: p.burden.excess(p.rooms.reserved),
 		Dropped: now-max(p.network.droppedAt, p.network.overflow.at) < shunFor,
 		Shunned: now-p.shortage.starvedAt < shunFor || p.latelyUnreached(now) || p.Lossy(now), Lossy: p.Lossy(now), StaysLossy: p.staysLossy(now),
 		Reserved: p.rooms.reserved, Largest: p.rooms.largest(), Capacity: p.bounded(p.health.Capacity), Cores: p.cores(),

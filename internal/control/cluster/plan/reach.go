@@ -80,6 +80,9 @@ func (p *Planner) DoubtsPorts(now time.Duration) bool { return p.KeepsUp(now) ||
 // Missed notes that a room's clients reach another relay, and none of them a shard of this one.
 func (p *Planner) Missed(now time.Duration, id string, shard int) {
 	r := &p.reach
+	if p.late() {
+		return
+	}
 	if !r.missed() {
 		r.since = now
 	}

@@ -42,7 +42,10 @@ func (p *Planner) haveSpaceFor(now time.Duration, owner string, names []string) 
 	left := own.Reserved
 	for _, name := range names {
 		r, _ := p.reportOf(now, name)
-		if left -= max(0, r.Capacity-r.Reserved); left <= 0 {
+		if r.Strain < spentStrain {
+			left -= max(0, r.Capacity-r.Reserved)
+		}
+		if left <= 0 {
 			return true
 		}
 	}
@@ -71,6 +74,7 @@ type standby struct {
 	preferred, draining, useless bool
 	near                         bool // it is in this relay's region
 	full                         bool // of standbys' connections, or too strained for their handshakes
+	calm                         bool // it has no strain, so that a change for balance may favour it
 	// space is what it can take, and has no bound unless this relay is giving its rooms away.
 	space int
 	// The streams for which it is the first standby, and either.
@@ -114,7 +118,6 @@ func (p *Planner) newStandbys(now time.Duration, owned []*held, presence map[str
 		count(h, l.of(h), 1)
 	}
 	p.lineup = &l
-	mayBalance := !storeBusy && (p.intake.strain == 0 || !p.overload.common()) && !p.amongFullNetworks(now)
 	changes, trials := map[string][]string{}, l.trials(owned, presence)
 	for _, h := range owned {
 		present, next := l.of(h), trials[h.ID]
@@ -127,7 +130,10 @@ func (p *Planner) newStandbys(now time.Duration, owned []*held, presence map[str
 		if survey := h.surveys.next; survey != nil {
 			next = []*standby{present[0], l.relay(survey.Relay)}
 		} else if next == nil {
-			next = l.choose(h, slices.Clone(present), presence[h.ID].Cold, mayBalance)
+			next = l.choose(h, slices.Clone(present), presence[h.ID].Cold, !storeBusy)
+		}
+		if l.awaitsQueue(present, next) {
+			continue
 		}
 		if !slices.Equal(next, present) || h.surveys.next != h.Survey {
 			count(h, present, -1)
@@ -141,6 +147,15 @@ func (p *Planner) newStandbys(now time.Duration, owned []*held, presence map[str
 	return changes
 }
 
+// awaitsQueue reports whether a room that still has a standby should wait for a new one. Behind a queue, its clients would repeat
+// their handshakes and answers for as long as that is. Only a calm standby is worth this, since it may take the room.
+func (l *lineup) awaitsQueue(present, next []*standby) bool {
+	costly := func(s *standby) bool {
+		return !slices.Contains(present, s) && (l.p.Peers.LastReport(s.name).Queued || l.p.network.queued(l.now) && !s.calm)
+	}
+	return !l.p.Draining() && slices.ContainsFunc(present, (*standby).works) && slices.ContainsFunc(next, costly)
+}
+
 func (l *lineup) relay(name string) *standby {
 	if s := l.relays[name]; s != nil {
 		return s
@@ -150,6 +165,7 @@ func (l *lineup) relay(name string) *standby {
 	s := &standby{
 		name: name, site: p.siteOf(name), verdict: p.Peers.Verdict(l.now, name), draining: r.Draining, full: r.StandbyFull || r.Strain >= spentStrain, space: math.MaxInt, near: p.distance(p.self.Region, name) == 0,
 	}
+	s.calm = r.Strain == 0 && !r.Congested
 	struggles := p.Peers.LastReport(name).Congested && p.Peers.HeardSince(l.now-replaceStandbyAfter, name)
 	s.useless = p.Peers.Silence(l.now, name) > replaceStandbyAfter && !p.mayBeBlip(l.now, name) && !struggles ||
 		p.lacksStore(l.now, name) && !p.relievesOverload(Storeless, name)
@@ -216,7 +232,8 @@ func (l *lineup) choose(h *held, standbys []*standby, cold []string, mayBalance 
 	}
 	// While a client is unheard, the first standby may be about to take the room. One that has missed a ping ranks low only for a moment.
 	mayBalance = mayBalance && first.verdict == detect.Alive && h.running && l.now-h.unheardAt > settleFor && l.now-h.tradedAt > tradeTakes
-	mayRise := mayBalance && !second.full
+	mayRise := mayBalance && second.calm && !second.full
+	// Behind a queue, the calls that would show a standby warm are held back. The second may then go unless it is the better.
 	switch {
 	case warm(second) && !second.useless && mayRise && h.tradedAt == 0 && l.trades(first, second, streams):
 		h.tradedAt = l.now
@@ -224,10 +241,12 @@ func (l *lineup) choose(h *held, standbys []*standby, cold []string, mayBalance 
 	case warm(second) && !second.useless && (firstFails || mayRise && better(second, first, streams, second.first+l.slack-first.first)):
 		h.coldSince = 0
 		return []*standby{second, first}
-	case !mayBalance || !warm(first) || second.verdict != detect.Alive:
+	case !mayBalance || !warm(first) && (warm(second) || !l.p.network.queued(l.now)) || second.verdict != detect.Alive:
 	case guarded:
-		return []*standby{first, l.secondFor(h, first, second)}
-	case spare != nil && cmp.Or(spare.fit(first, streams)-second.fit(first, streams), spare.either+2*l.tolerance-second.either+streams) < 0:
+		if guard := l.secondFor(h, first, second); guard.calm {
+			return []*standby{first, guard}
+		}
+	case spare != nil && spare.calm && cmp.Or(spare.fit(first, streams)-second.fit(first, streams), spare.either+2*l.tolerance-second.either+streams) < 0:
 		return []*standby{first, spare}
 	}
 	return standbys

@@ -42,18 +42,19 @@ const (
 // The owner still forwards, so its rooms are drained: see drain.go.
 const (
 	Overloaded Cause = "starved"
+	Congested  Cause = "congested" // see relief.go
 	Draining   Cause = "drain"
 	Uneven     Cause = "uneven"
 	Far        Cause = "far" // see survey.go
 )
 
 // Causes lists them all.
-var Causes = []Cause{Dead, Deaf, Complaint, Storeless, Overloaded, Draining, Uneven, Far}
+var Causes = []Cause{Dead, Deaf, Complaint, Storeless, Overloaded, Congested, Draining, Uneven, Far}
 
 func (why Cause) gradual() bool { return why == Overloaded || why == Draining || why.optional() }
 
 // optional moves wait until every client is known to reach the standby.
-func (why Cause) optional() bool { return why == Uneven || why == Far }
+func (why Cause) optional() bool { return why == Congested || why == Uneven || why == Far }
 
 // takeovers is a standby's state.
 type takeovers struct {
@@ -221,6 +222,7 @@ func (p *Planner) lacksStore(now time.Duration, peer string) bool {
 // Decide returns the takeovers to make now, and how many complaints it ignored.
 func (p *Planner) Decide(now time.Duration, wall time.Time, troubled map[string]Cause, presence map[string]room.Presence) (list []Takeover, ignored int) {
 	round, rooms := p.newDrainRound(now), p.rooms.longestSettled(maps.Keys(troubled))
+	slices.SortStableFunc(rooms, func(a, b *held) int { return p.urgency(b, troubled[b.ID]) - p.urgency(a, troubled[a.ID]) })
 	blips := p.blips(now, rooms, presence)
 	for _, h := range rooms {
 		why, present := troubled[h.ID], presence[h.ID]
@@ -239,7 +241,7 @@ func (p *Planner) Decide(now time.Duration, wall time.Time, troubled map[string]
 			continue
 		}
 		relieves := p.relievesOverload(why, h.Owner)
-		if relieves && !p.mayRelieve(now, h) {
+		if relieves && !p.mayRelieve(now, h, why) {
 			continue
 		}
 		if place > 0 && why != Far && !p.passesOver(now, h, present) {
@@ -259,7 +261,7 @@ func (p *Planner) Decide(now time.Duration, wall time.Time, troubled map[string]
 			}
 		}
 		if relieves {
-			p.noteRelief(now)
+			p.noteRelief(now, p.Peers.LastReport(h.Owner))
 		}
 		h.taking = why
 		list = append(list, t)
@@ -320,7 +322,7 @@ func (p *Planner) Take(now time.Duration, r *room.Room) {
 // StillFails reports whether there is any cause to take a peer's rooms. An overloaded one seems dead and alive by turns.
 func (p *Planner) StillFails(now time.Duration, owner string) bool {
 	present := cmp.Or(p.failure(now, owner), p.reasonToDrain(now, owner))
-	return present != "" && present != Uneven
+	return present != "" && !present.optional()
 }
 
 func pinned(complained map[string]time.Time, wall time.Time) bool {

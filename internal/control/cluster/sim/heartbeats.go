@@ -18,7 +18,7 @@ func (p *process) tick() {
 	p.transmit(p.now(), detect.TickEvery, p.people)
 	health := plan.Health{
 		Stall: p.stall(), Starved: p.overloaded() || p.faltering,
-		Congested: p.congested, Confined: p.congestion.Confined(), Brief: p.congestion.Brief(), Spared: p.spared, QueuedPlaces: p.queuedPlaces,
+		Congested: p.congested, Confined: p.congestion.Confined(), Brief: p.congestion.Brief(), QueuedPlaces: p.queuedPlaces, Queue: p.medianQueue,
 		Capacity: p.trueCapacity(), Cores: p.cores, Streams: p.streams, People: p.people,
 	}
 	if health.Starved {

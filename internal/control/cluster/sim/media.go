@@ -151,7 +151,7 @@ func (p *peer) Contact() (reach.Contact, bool) {
 		roundTrip = 2 * (p.remote.client.delay + (p.remote.client.at - p.process().at).Abs())
 	}
 	return reach.Contact{
-		RoundTrip: roundTrip, Queued: p.process().queue > longQueue, Losing: p.remote != nil && p.remote.client.loss > 0 || p.now() < p.process().losingUntil,
+		RoundTrip: roundTrip, Queue: p.process().reportedQueue(), Losing: p.remote != nil && p.remote.client.loss > 0 || p.now() < p.process().losingUntil,
 		SinceFeedback: since(p.fedBackAt), SinceAny: since(max(p.fedBackAt, p.repliedAt)), SinceMove: uptime, Replies: p.replies,
 	}, p.fedBackAt != 0
 }

@@ -74,9 +74,10 @@ type process struct {
 	watch   []func() // events on their way from the store
 	hub
 
-	congestion        reach.Congestion
-	congested, spared bool
-	queuedPlaces      float64
+	congestion   reach.Congestion
+	congested    bool
+	queuedPlaces float64
+	medianQueue  time.Duration
 }
 
 func (n *node) start() {

@@ -42,7 +42,7 @@ func (p *process) reportUnheard() {
 	}
 	p.valve.Queue, p.valve.Brimful = p.planner.OwnQueue(p.now()), p.planner.Brimful(p.now())
 	p.congestion.AddHeartbeats(reach.Heartbeats{Queued: p.planner.HeartbeatsQueue(p.now()), Dropped: p.planner.HeartbeatsDrop(p.now())})
-	p.spared, p.queuedPlaces = p.congestion.Spared(), p.congestion.QueuedPlaces()
+	p.queuedPlaces, p.medianQueue = p.congestion.QueuedPlaces(), p.congestion.Queue()
 	p.congested = p.congestion.EndTurn(now)
 	shares := p.planner.Unheard(p.now(), unheard)
 	for _, standby := range sortedKeys(shares) {

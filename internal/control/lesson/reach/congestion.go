@@ -2,6 +2,7 @@ package reach
 
 import (
 	"hash/crc32"
+	"slices"
 	"time"
 )
 
@@ -20,10 +21,11 @@ const (
 
 // Congestion finds that a relay's own network is full, which shows as a queue on most of its clients' paths at once.
 type Congestion struct {
-	clients, reporting, queued int // in this turn
-	lossless                   int // of those that report
-	places                     places
-	heartbeats                 Heartbeats
+	clients, reporting int             // in this turn
+	queues             []time.Duration // of those that report one
+	lossless           int             // of those that report
+	places             places
+	heartbeats         Heartbeats
 	spell
 }
 
@@ -37,18 +39,15 @@ type spell struct {
 // Add counts a client whose media the relay carries.
 func (c *Congestion) Add(contact Contact, address Address) {
 	if c.clients++; contact.SinceFeedback < reportsLately {
-		if c.reporting++; contact.Queued {
-			c.queued++
+		if c.reporting++; contact.Queue > 0 {
+			c.queues = append(c.queues, contact.Queue)
 		}
 		if !contact.Losing {
 			c.lossless++
 		}
-		c.places.add(address, contact.Queued)
+		c.places.add(address, contact.Queue > 0)
 	}
 }
-
-// Spared reports whether most of this turn's clients get every packet. Whatever drops the relay's heartbeats is then not its own network.
-func (c *Congestion) Spared() bool { return 2*c.lossless > c.clients }
 
 // QueuedPlaces is the share of the places from which clients reach the relay that report a queue in this turn, or zero if they are few.
 func (c *Congestion) QueuedPlaces() float64 {
@@ -56,6 +55,16 @@ func (c *Congestion) QueuedPlaces() float64 {
 		return share
 	}
 	return 0
+}
+
+// Queue is the median of those that this turn's clients report, which is zero unless most report one.
+func (c *Congestion) Queue() time.Duration {
+	median := len(c.queues) - 1 - c.reporting/2
+	if median < 0 {
+		return 0
+	}
+	slices.Sort(c.queues)
+	return c.queues[median]
 }
 
 // Confined reports whether the queue that EndTurn last found spared half of the places, as that of a school does which has most of the clients.
@@ -67,26 +76,28 @@ func (c *Congestion) Brief() bool { return !c.turnAt.Before(c.lastingUntil) }
 // Heartbeats is how a relay's fare on their way to the others.
 type Heartbeats struct{ Queued, Dropped bool }
 
-// AddHeartbeats takes those of this turn.
-func (c *Congestion) AddHeartbeats(h Heartbeats) { c.heartbeats = h }
+// AddHeartbeats takes those of this turn, after its clients. If most of these get every packet, whatever drops heartbeats is not the relay's own network.
+func (c *Congestion) AddHeartbeats(h Heartbeats) {
+	c.heartbeats = Heartbeats{Queued: h.Queued, Dropped: h.Dropped && 2*c.lossless <= c.clients}
+}
 
 // EndTurn reports whether the network is full. A relay that hardly anyone answers may be cut off instead, and must find that out at once.
 func (c *Congestion) EndTurn(now time.Time) bool {
-	s, elapsed := c.spell, min(now.Sub(c.turnAt), 2*UnheardEvery)
+	s, queued, elapsed := c.spell, len(c.queues), min(now.Sub(c.turnAt), 2*UnheardEvery)
 	s.turnAt, s.shownFor = now, max(s.shownFor-elapsed/calmCounts, 0)
 	switch {
 	case 4*c.reporting < c.clients && c.heartbeats == Heartbeats{}, 16*c.reporting < c.clients: // the queue itself may silence most
 		s.until, s.lastingUntil = now, now
-	case (c.queued >= leastQueued || now.Before(s.until)) && 5*c.queued > 3*c.reporting,
+	case (queued >= leastQueued || now.Before(s.until)) && 5*queued > 3*c.reporting,
 		c.heartbeats.Dropped,
-		c.heartbeats.Queued && c.queued >= leastConfirmed && 3*c.queued > c.reporting: // a path that began behind the queue does not show it
+		c.heartbeats.Queued && queued >= leastConfirmed && 3*queued > c.reporting: // a path that began behind the queue does not show it
 		share, count := c.places.queued()
 		s.until, s.confined = now.Add(congestionLasts), count > 0 && 2*share <= 1 && c.heartbeats == Heartbeats{}
 		if s.shownFor = min(c.shownFor+elapsed, 2*longestHitch); s.shownFor >= longestHitch || c.heartbeats != (Heartbeats{}) {
 			s.lastingUntil = s.until
 		}
 	}
-	*c = Congestion{spell: s}
+	*c = Congestion{spell: s, queues: c.queues[:0]}
 	return now.Before(s.until)
 }
 

@@ -6,6 +6,13 @@ import (
 	"time"
 )
 
+func contactBehind(aQueue bool) Contact {
+	if aQueue {
+		return Contact{Queue: time.Second}
+	}
+	return Contact{}
+}
+
 func TestCongestionTakesAQueueOnMostPathsAndEndsAtOnceInACut(t *testing.T) {
 	var c Congestion
 	now := time.Unix(1000, 0)
@@ -22,7 +29,7 @@ func TestCongestionTakesAQueueOnMostPathsAndEndsAtOnceInACut(t *testing.T) {
 		{queued: 100, want: true},
 		{queued: 20, silent: 80},
 	} {
-		for contact, count := range map[Contact]int{{Queued: true}: step.queued, {}: step.prompt, {Queued: true, SinceFeedback: time.Second}: step.silent} {
+		for contact, count := range map[Contact]int{{Queue: time.Second}: step.queued, {}: step.prompt, {Queue: time.Second, SinceFeedback: time.Second}: step.silent} {
 			for range count {
 				c.Add(contact, Address{})
 			}
@@ -47,7 +54,7 @@ func TestAQueueIsBriefUntilItHasStoodOrKeepsReturning(t *testing.T) {
 	} {
 		for range step.lasts / UnheardEvery {
 			for range 100 {
-				c.Add(Contact{Queued: step.queued}, Address{})
+				c.Add(contactBehind(step.queued), Address{})
 			}
 			if now = now.Add(UnheardEvery); !c.EndTurn(now) {
 				t.Fatalf("it is not congested in step %d", i)
@@ -74,5 +81,29 @@ func TestRationedProbesReachEveryRoomInTurn(t *testing.T) {
 	}
 	if len(seen) != 1000 {
 		t.Errorf("only %d rooms had a turn", len(seen))
+	}
+}
+
+func TestTheQueueIsTheMedianClients(t *testing.T) {
+	for prompt, want := range map[int]time.Duration{0: 300 * ms, 2: 200 * ms, 4: 0} {
+		var c Congestion
+		for _, queue := range append(make([]time.Duration, prompt), 9*time.Second, 200*ms, 300*ms) {
+			c.Add(Contact{Queue: queue}, Address{})
+		}
+		if c.Queue() != want {
+			t.Errorf("with %d prompt clients it is %v", prompt, c.Queue())
+		}
+	}
+}
+
+func TestLostHeartbeatsAreCongestionOnlyIfClientsLosePacketsToo(t *testing.T) {
+	for _, losing := range []bool{false, true} {
+		var c Congestion
+		for range 100 {
+			c.Add(Contact{Losing: losing}, Address{})
+		}
+		if c.AddHeartbeats(Heartbeats{Dropped: true}); c.EndTurn(time.Unix(1000, 0)) != losing {
+			t.Errorf("wrong with losing = %v", losing)
+		}
 	}
 }

@@ -36,7 +36,7 @@ type Count struct {
 	Replies int `json:"replies"`
 	// Dense says that the client is in a slump.
 	Dense bool `json:"dense,omitempty"`
-	// Queued is as in Contact.
+	// Queued says that its Contact shows a queue.
 	Queued bool `json:"queued,omitempty"`
 }
 
@@ -90,7 +90,7 @@ func (m *Monitor) Turn(now time.Time, contact Contact, keepsUp bool) Turn {
 	}
 	m.shortfall = min(max(m.shortfall+healthyShare*float64(due)-float64(int(contact.Replies)-m.count.Replies)/float64(asked), 0), mostShortfall)
 	bar := runsFrom + runsFromInDebt*max(0, m.earnedBy.Sub(now)).Seconds()/(earnedIn*runFor).Seconds()
-	m.count.Replies, m.count.Queued = int(contact.Replies), contact.Queued
+	m.count.Replies, m.count.Queued = int(contact.Replies), contact.Queue > 0
 	counts := keepsUp && !contact.Tunnelled
 	m.running = counts && !rests && (m.shortfall >= bar || m.running && m.shortfall > 0)
 	m.calm = rests && (m.calm || m.unheard && contact.SinceAny < unheardAfter)

@@ -27,11 +27,11 @@ func TestASchoolHasOneVoiceAmongThePlacesThatReportAQueue(t *testing.T) {
 	} {
 		var congestion Congestion
 		for i := range 200 {
-			congestion.Add(Contact{Queued: true}, c.school(i))
-			congestion.Add(Contact{Queued: true}, Address{})
+			congestion.Add(contactBehind(true), c.school(i))
+			congestion.Add(contactBehind(true), Address{})
 		}
 		for i := range c.others {
-			congestion.Add(Contact{Queued: c.queued}, c.other(i))
+			congestion.Add(contactBehind(c.queued), c.other(i))
 		}
 		share, now := congestion.QueuedPlaces(), time.Unix(1000, 0)
 		congestion.EndTurn(now)

@@ -15,8 +15,8 @@ type Contact struct {
 	RoundTrip time.Duration
 	// Tunnelled says that the path is through TURN, where an outage delays packets and loses none.
 	Tunnelled bool
-	// Queued says that the client's last report came far later than its path's round trip explains.
-	Queued bool
+	// Queue is how much later the client's last report came than its path's round trip explains, or zero unless that is much.
+	Queue time.Duration
 	// Losing says that it has reported a lost packet in the last 2 s.
 	Losing bool
 }
