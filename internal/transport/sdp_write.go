@@ -207,6 +207,8 @@ func (w *sdpWriter) line(format string, args ...any) {
 }
 
 func (w *sdpWriter) session(offer *Offer) {
+	const bytesPerLine = 700 // or a little less
+	w.Grow(bytesPerLine * (1 + len(offer.Publish) + len(offer.Slots)))
 	w.line("v=0\r\no=- %d %d IN IP4 0.0.0.0\r\ns=-\r\nt=0 0", crc32.ChecksumIEEE([]byte(w.ice.Ufrag)), offer.Version)
 	mids := make([]string, len(offer.Publish)+len(offer.Slots))
 	for i := range mids {

@@ -52,7 +52,8 @@ func newCheck(client, relay Credentials, more ...stun.Setter) []byte {
 
 // signed builds a message. It takes only headers and raw attributes, which cannot fail, whatever a peer has put in them.
 func signed(password string, parts ...stun.Setter) []byte {
-	var m stun.Message
+	const room = 128 // for an ordinary check, which pion would grow five times
+	m := stun.Message{Raw: make([]byte, 0, room), Attributes: make(stun.Attributes, 0, len(parts))}
 	_ = m.Build(append(parts, stun.NewShortTermIntegrity(password), stun.Fingerprint)...)
 	return m.Raw
 }

@@ -5,10 +5,10 @@ package dtlsrecord
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/binary"
 
-	"github.com/pion/dtls/v4/pkg/crypto/keyschedule"
 	"github.com/pion/dtls/v4/pkg/protocol"
 	"github.com/pion/dtls/v4/pkg/protocol/recordlayer"
 )
@@ -55,7 +55,11 @@ func NewKeys(secret []byte) Keys {
 
 // Expand is HKDF-Expand-Label (RFC 9147, section 5.9).
 func Expand(secret []byte, label string, context []byte, size int) []byte {
-	return must(keyschedule.HkdfExpandLabel(sha256.New, secret, label, context, size))
+	const prefix = "dtls13"
+	info := be.AppendUint16(make([]byte, 0, 96), uint16(size))
+	info = append(append(append(info, byte(len(prefix)+len(label))), prefix...), label...)
+	info = append(append(info, byte(len(context))), context...)
+	return must(hkdf.Expand(sha256.New, secret, string(info), size))
 }
 
 // must is for calls that fail only on a wrong size.
