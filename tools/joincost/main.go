@@ -19,6 +19,9 @@ import (
 
 const settleFor, idleFor = 2 * time.Second, 4 * time.Second
 
+// joinWithin ends a run on a machine that is too busy for it.
+const joinWithin = 20 * time.Second
+
 // roomSizes repeat. They are about those of the peak.
 var roomSizes = []int{2, 2, 2, 3, 2, 2, 2, 2, 4, 2, 2, 2, 2, 3, 2, 2, 2, 2, 8, 2}
 
@@ -96,6 +99,8 @@ func invite(ctx context.Context, api *apiclient.Client) (tokens []apiclient.Toke
 
 func join(ctx context.Context, cluster *harness.Cluster, tokens []apiclient.Token) error {
 	log.Printf("%d people join", len(tokens))
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(len(tokens) / *rate)*time.Second+joinWithin)
+	defer cancel()
 	var joins errgroup.Group
 	if *profiles != "" {
 		seconds := len(tokens) / *rate
