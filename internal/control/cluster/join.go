@@ -97,23 +97,24 @@ func (c *Cluster) admitParties(parties []*line.Party[*joiner]) (outcome line.Out
 		update = c.config.Store.UpdateKnown
 	}
 	update(context.Background(), known, func(r *room.Room) error {
-		a, used := byRoom[r.ID], r.Used
+		a, used, refused := byRoom[r.ID], r.Used, r.Refused
 		err := c.join(a.Party, r)
-		if a.edited, a.full = !r.Used.Equal(used), errors.Is(err, plan.ErrFull); a.full {
+		if a.edited, a.full = !r.Used.Equal(used) || !r.Refused.Equal(refused), errors.Is(err, plan.ErrFull); a.full {
 			return nil // the refusal is stored
 		}
 		return err
 	}, func(results []store.Result) {
 		for _, result := range results {
-			switch a := byRoom[result.ID]; {
-			case store.IsPassing(result.Err):
+			a := byRoom[result.ID]
+			if store.IsPassing(result.Err) {
 				failures.Add(1)
-			case result.Err == nil && a.full:
-				result.Err = plan.ErrFull
-			case result.Err == nil && a.edited:
+			} else if result.Err == nil && a.edited {
 				wrote.Store(true)
 			}
-			if c.settle(byRoom[result.ID].Party, result) {
+			if result.Err == nil && a.full {
+				result.Err = plan.ErrFull
+			}
+			if c.settle(a.Party, result) {
 				unplaced.Store(true)
 			}
 		}

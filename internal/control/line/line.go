@@ -98,8 +98,22 @@ type Party[D any] struct {
 	Memory
 
 	line  *Line[D]
+	timer *callTimer
 	place *place[D]
 	dials []*dial[D]
+}
+
+// callTimer times a call until most of its rooms have their answers. The few that lose their writes take a second round, which says nothing of the store.
+type callTimer struct {
+	began   time.Time
+	awaited int
+	took    time.Duration
+}
+
+func (t *callTimer) answered() {
+	if t.awaited--; t.awaited == 0 {
+		t.took = time.Since(t.began)
+	}
 }
 
 // New returns a line whose call asks the store, and ends each party with Done, Again or Next.
@@ -145,6 +159,16 @@ func (l *Line[D]) NoteWrite(took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.window.noteWrite(took)
+	if _, _, first := l.window.limits(); l.dials == 0 {
+		l.window.size = first
+	}
+}
+
+// WriteTakes is how long the last write took.
+func (l *Line[D]) WriteTakes() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.window.writes.took
 }
 
 // Len counts the dials that wait, or are at the store.
@@ -186,6 +210,7 @@ func (at *place[D]) endUnplaced() { at.Memory, at.unplacedAt = at.recall(), time
 func (p *Party[D]) Done() {
 	p.line.mu.Lock()
 	defer p.line.mu.Unlock()
+	p.timer.answered()
 	for _, d := range p.dials {
 		close(d.served)
 	}
@@ -210,6 +235,7 @@ func (p *Party[D]) Again(rest time.Duration) {
 func (p *Party[D]) Next(rank Rank) {
 	p.line.mu.Lock()
 	defer p.line.mu.Unlock()
+	p.timer.answered()
 	for _, d := range p.dials {
 		d.rank = rank
 	}
@@ -270,7 +296,7 @@ func inOrder[D any](places []*place[D]) []*place[D] {
 // advance begins the calls that may begin.
 func (l *Line[D]) advance() {
 	mayPass := l.passers > 0 && l.passing < passingCalls
-	if !l.window.open() && !mayPass {
+	if !l.window.open(true) && !l.window.open(false) && !mayPass {
 		return
 	}
 	// A room that waits for its write is Unread too once another dial has come, since its lesson may have begun elsewhere.
@@ -294,11 +320,11 @@ func (l *Line[D]) advance() {
 	}
 	if len(ready[Passing]) > 0 && mayPass {
 		l.passing++
-		l.begin(ready[Passing], false, func(Outcome) { l.passing-- })
+		l.begin(ready[Passing], false, func(Outcome, time.Duration) { l.passing-- })
 	}
 	for _, reads := range []bool{l.wrote, !l.wrote} {
-		if !l.window.open() {
-			return
+		if !l.window.open(reads) {
+			continue
 		}
 		places := ready[Unread]
 		if !reads {
@@ -316,11 +342,12 @@ func (l *Line[D]) advance() {
 	}
 }
 
-func (l *Line[D]) begin(places []*place[D], reads bool, end func(Outcome)) {
+func (l *Line[D]) begin(places []*place[D], reads bool, end func(Outcome, time.Duration)) {
 	var parties []*Party[D]
+	timer := &callTimer{began: time.Now(), awaited: len(places)/2 + 1}
 	for _, at := range places {
 		at.endUnplaced()
-		p := &Party[D]{Room: at.room, Passes: at.passes, Reads: reads, Memory: at.Memory, line: l, place: at, dials: at.waiting}
+		p := &Party[D]{Room: at.room, Passes: at.passes, Reads: reads, Memory: at.Memory, line: l, timer: timer, place: at, dials: at.waiting}
 		for _, d := range p.dials {
 			p.Dials = append(p.Dials, d.value)
 		}
@@ -330,7 +357,7 @@ func (l *Line[D]) begin(places []*place[D], reads bool, end func(Outcome)) {
 		outcome := l.call(parties)
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		end(outcome)
+		end(outcome, cmp.Or(timer.took, time.Since(timer.began)))
 		l.advance()
 	}()
 }

@@ -46,7 +46,7 @@ func newDesk(takes time.Duration) *desk {
 // newSlowDesk takes one room at a time, and has just taken one for 3 s.
 func newSlowDesk(t *testing.T) *desk {
 	d := newDesk(3 * time.Second)
-	d.window = window{size: 1, slowed: true}
+	d.window = window{size: 1, reads: lane{took: d.takes}, writes: lane{took: d.takes}}
 	d.dial(t.Context(), First, "z1")
 	return d
 }
@@ -216,13 +216,40 @@ func TestADialIsHeldForAsLongAsItIsToldSo(t *testing.T) {
 }
 
 func TestACallThatIsSlowHasFewerRoomsAfterIt(t *testing.T) {
+	w := window{size: 8}
+	w.noteWrite(time.Millisecond)
+	if w.enter(w.size)(Wrote, slowWrite+time.Millisecond); w.size != 6 {
+		t.Errorf("the next call has %d rooms", w.size)
+	}
+}
+
+func TestPromptReadsNeitherWaitForASlowWriteNorLetASecondBegin(t *testing.T) {
+	w := window{size: 8}
+	w.enter(1)(Wrote, time.Second)
+	w.enter(1)
+	if w.enterRead()(Read, time.Millisecond); !w.open(true) || w.open(false) {
+		t.Errorf("a read may begin: %v, and a write: %v", w.open(true), w.open(false))
+	}
+}
+
+func TestARoomWithoutSpaceIsInNoCallAndWaitsOnlyWhileItIsUnplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := window{size: 8}
-		w.noteWrite(time.Millisecond)
-		leave := w.enter(w.size)
-		time.Sleep(slowWrite + time.Millisecond)
-		if leave(Wrote); w.size != 6 {
-			t.Errorf("the next call has %d rooms", w.size)
+		d := newDesk(time.Second)
+		serve := d.call
+		d.call = func(parties []*Party[string]) Outcome {
+			if !parties[0].Reads {
+				return serve(parties)
+			}
+			time.Sleep(time.Minute)
+			parties[0].Next(Unplaced)
+			return Read
+		}
+		d.dial(t.Context(), Unread, "a1")
+		time.Sleep(time.Minute + 5*time.Second - time.Millisecond)
+		var waited time.Duration
+		d.Review(func(m Memory) bool { waited = m.Waited; return true })
+		if d.expect(t, "a1"); waited != 5*time.Second {
+			t.Errorf("it has waited %v", waited)
 		}
 	})
 }

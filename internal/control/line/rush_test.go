@@ -76,16 +76,18 @@ func (r *rush) call(node int, parties []*Party[*owner]) Outcome {
 		return Read
 	}
 	for len(parties) > 0 {
-		read := map[*Party[*owner]]record{}
+		read, moved := map[*Party[*owner]]record{}, map[*Party[*owner]]int{}
 		for _, p := range parties {
 			if found := r.record(p.Room); found.owner == nil || found.owner.node == node {
 				read[p] = found
 			} else {
-				answer(p, found.owner.node)
+				moved[p] = found.owner.node // its swap loses, and reads the record
 			}
 		}
-		if parties = nil; len(read) > 0 {
-			r.pay(1.5 + 2*float64(len(read)))
+		parties = nil
+		r.pay(1.5 + 2*float64(len(read)) + 0.2*float64(len(moved)))
+		for p, to := range moved {
+			answer(p, to)
 		}
 		for p, was := range read {
 			r.mu.Lock()

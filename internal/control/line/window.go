@@ -3,10 +3,12 @@ package line
 import "time"
 
 const (
-	// A store whose calls are prompt gets promptCalls at once, so that no dial waits for another. Any other gets one at a time.
+	// Reads or writes that are prompt go promptCalls at once, so that no dial waits for another. If neither are, one call goes at a time.
 	promptCall, promptCalls = 25 * time.Millisecond, 4
 	// The rooms in a write. After a rush it goes back to firstSize, since places that are not in use prove nothing.
 	minSize, firstSize, maxSize = 1, 4, 256
+	// firstOnSlowDisks takes its place where each doubling would take a second.
+	firstOnSlowDisks = 32
 	// slowWrite leaves a takeover behind it its time.
 	slowWrite = 500 * time.Millisecond
 	// Where the quickest write takes long too, a write is slow only at mostSyncs times that, or at slowestWrite. It waits for one sync, or for several.
@@ -29,12 +31,40 @@ const (
 
 // window is what a line may have at the store. It falls as the store slows, for as long as smaller writes are quicker.
 type window struct {
-	size, calls int
-	slowed      bool // the last call was not prompt
+	size          int
+	reads, writes lane
 	// The quickest write of late is the part of each that fewer rooms do not save, as when the store's disks are slow.
 	// It is kept for two spans, each of quickestHolds from its first write, so it outlasts any time without writes.
 	quickest  [2]time.Duration
 	spanBegan time.Time
+}
+
+// lane is the calls of one kind.
+type lane struct {
+	calls int
+	took  time.Duration // the last
+}
+
+func (l *lane) leave(took time.Duration) { l.calls, l.took = l.calls-1, took }
+
+func (w *window) open(reads bool) bool {
+	own, other := w.writes, w.reads
+	if reads {
+		own, other = other, own
+	}
+	if own.took > promptCall {
+		return own.calls == 0 && (other.calls == 0 || other.took <= promptCall)
+	}
+	return own.calls < promptCalls
+}
+
+// limits are those that the quickest write sets.
+func (w *window) limits() (quickest, slow time.Duration, first int) {
+	quickest = min(w.quickest[0], w.quickest[1])
+	if mostSyncs*quickest <= slowWrite {
+		return quickest, slowWrite, firstSize
+	}
+	return quickest, min(mostSyncs*quickest, slowestWrite), firstOnSlowDisks
 }
 
 func (w *window) noteWrite(took time.Duration) {
@@ -48,33 +78,31 @@ func (w *window) noteWrite(took time.Duration) {
 	}
 }
 
-func (w *window) open() bool { return w.calls == 0 || w.calls < promptCalls && !w.slowed }
-
 // enterRead notes a read, until leave.
-func (w *window) enterRead() (leave func(Outcome)) {
-	began := time.Now()
-	w.calls++
-	return func(Outcome) { w.calls, w.slowed = w.calls-1, time.Since(began) > promptCall }
+func (w *window) enterRead() (leave func(Outcome, time.Duration)) {
+	w.reads.calls++
+	return func(_ Outcome, took time.Duration) { w.reads.leave(took) }
 }
 
 // enter notes a write for so many rooms, until leave.
-func (w *window) enter(rooms int) (leave func(Outcome)) {
-	began, end := time.Now(), w.enterRead()
-	return func(outcome Outcome) {
-		end(outcome)
-		took := time.Since(began)
-		if outcome == Wrote {
+func (w *window) enter(rooms int) (leave func(Outcome, time.Duration)) {
+	w.writes.calls++
+	return func(outcome Outcome, took time.Duration) {
+		if outcome == Read { // it shows nothing of writes
+			w.writes.calls--
+			return
+		}
+		if w.writes.leave(took); outcome == Wrote {
 			w.noteWrite(took)
 		}
-		quickest := min(w.quickest[0], w.quickest[1])
-		slow := min(max(slowWrite, mostSyncs*quickest), slowestWrite)
+		quickest, slow, first := w.limits()
 		switch step := (rooms + 3) / 4; {
 		case outcome == Failed || took > 2*slow:
 			w.size = rooms / 2
 		case took > slow:
 			w.size = rooms - step
 		case rooms < w.size:
-			w.size = min(w.size, max(firstSize, 2*rooms))
+			w.size = min(w.size, max(first, 2*rooms))
 		case took < 3*quickest && slow > slowWrite:
 			w.size += 3 * rooms
 		case took < slow/4 || took < 5*quickest:

@@ -81,7 +81,9 @@ type placer struct {
 	recent  map[string]placed // by room
 	pending map[string]int    // streams, by relay
 	expired time.Duration
-	lately  []placed // the choices of the last rushOver, in order
+	// writeTakes is as in Health.
+	writeTakes time.Duration
+	lately     []placed // the choices of the last rushOver, in order
 }
 
 type placed struct {
@@ -125,7 +127,7 @@ func (p *placer) choose(now time.Duration, roomID string, cost int, candidates [
 	if best == nil {
 		return ""
 	}
-	lag := ReportLag
+	lag := min(ReportLag+2*p.writeTakes, writeLag) // it waits for one write, and is in the next
 	if best.reached {
 		lag = writeLag
 	}

@@ -48,6 +48,8 @@ type Health struct {
 	Streams, People int
 	// Queueing says that connections or joins wait for its processors just now.
 	Queueing bool
+	// WriteTakes is how long the last write of joins took.
+	WriteTakes time.Duration
 	// Delivers and StandbyFull are as in a report.
 	Delivers, StandbyFull bool
 	MaxConnections        int
@@ -146,6 +148,7 @@ func (p *Planner) Tick(now time.Duration, health Health) (pings []Ping) {
 	}
 	p.shortage.tick(now, health)
 	p.jam.tick(now, health.Queueing)
+	p.placer.writeTakes = health.WriteTakes
 	p.noteDrops(now)
 	if now-p.chosenAt >= detect.PingEvery-detect.TickEvery/2 {
 		p.choosePeers(now)

@@ -98,3 +98,14 @@ func TestNoNewLessonGetsTheSpaceOfOneThatIsAboutToBeTakenOver(t *testing.T) {
 		t.Errorf("the limit went from %d to %d", before, f.Report(f.now).Limit)
 	}
 }
+
+func TestAPeersSpaceIsNotGivenTwiceWhileASlowStoreWritesTheFirstChoice(t *testing.T) {
+	f := newFixture(2)
+	f.health.Capacity, f.health.WriteTakes = 0, time.Second
+	f.report("n1", func(r *detect.Report) { r.Limit = 2 })
+	_, first := f.admit(room.Room{ID: "first"})
+	f.run(time.Second)
+	if _, second := f.admit(room.Room{ID: "second"}); first != nil || !errors.Is(second, ErrNotNow) {
+		t.Errorf("got %v, and then %v", first, second)
+	}
+}
