@@ -14,7 +14,8 @@ And `trackBars` noted a member as back when the room's next life had one with th
 
 **Second fix:** that left out a class that went on for under 18 s, since a book could not tell it from a connection that only lingers. A client that moves closes its channel with the former owner, and one that stays keeps it.
 So an owner with no store notes each member's last packet beside an open channel, as the span's `Served`. A bar cuts only what follows that.
-The model now owes every packet that an owner with no store has served, whatever the record says by then.
+The model now owes every packet that an owner with no store has served, whatever the record says by then. Seed 61,413 then showed such time only doubted, since its owner had kept the room, and a deletion left no remains. The owner's write now marks that life as in doubt.
+On real processes, with a class that went on for 12 s, 4 of 4 rooms were short before, and none after.
 
 **What was weighed:** the record's list of a former owner's clients says who has not moved, but not when they did, and the visit may be in a page by then. Pings would add a round trip for each person in each second of an outage.
 
@@ -22,4 +23,4 @@ The model now owes every packet that an owner with no store has served, whatever
 
 **Cost:** 23 bytes in a span, while its owner has no store.
 
-**Tests:** `TestTimeServedWhileACallIsPendingIsBilledWholeInItsLesson`, `TestAShortTimeServedWhileACallIsPendingIsBilled` and `TestTheNextLifesMembersLeaveNoHoleInLateTime` in `internal/store/room`, and `TestAnOwnerWithNoStoreNotesUntilWhenItHadEachClientsChannel` in `internal/control/lesson`.
+**Tests:** `TestTimeServedWhileACallIsPendingIsBilledWholeInItsLesson`, `TestAShortTimeServedWhileACallIsPendingIsBilled`, `TestTimeServedWhileACallIsPendingOutlastsTheRoom` and `TestTheNextLifesMembersLeaveNoHoleInLateTime` in `internal/store/room`, and `TestAnOwnerWithNoStoreNotesUntilWhenItHadEachClientsChannel` in `internal/control/lesson`.

@@ -23,6 +23,7 @@ func (r *Room) Observe(p Presence, at time.Time) {
 		stays = r.review(p, at)
 	}
 	stored := copy(a.Stays, stays)
+	r.doubtServed(p.Hearing)
 	if r.replay(stays[stored:], at); len(a.Stays) > 0 {
 		a.Observed = MillisOf(at)
 	}

@@ -47,6 +47,29 @@ func TestAShortTimeServedWhileACallIsPendingIsBilled(t *testing.T) {
 	}
 }
 
+// Her owner keeps the room, so nothing else shows that it knows more. The room is deleted as soon as that has billed.
+func TestTimeServedWhileACallIsPendingOutlastsTheRoom(t *testing.T) {
+	c := newClass()
+	c.room.Attendance.Named, c.room.Revision = true, 7
+	c.join("ann/1")
+	c.storeless = true
+	c.pass(12)
+	c.write((*Room).EndLesson)
+	c.pass(8)
+	c.leave("ann/1")
+	c.heard.Spans[0].Served, c.storeless = MillisOf(c.now), false
+	e := NewEntry(c.room)
+	e.Spans, e.Owned = c.heard.Clone().Spans, []Span{c.span("", 0, 20)}
+	c.pass(1)
+	m := c.endLife((*Room).Delete)
+	if m == nil {
+		t.Fatal("it leaves no remains")
+	}
+	if late, _ := m.AddLate(e); c.billed("ann") != 12*time.Second || lengthBilled(late) != 8000 {
+		t.Errorf("it bills %s, and then %+v", c.events(), late.Events)
+	}
+}
+
 // Her relay serves her until 60 s, though the room is deleted at 10 s and restored at 14 s.
 func TestTheNextLifesMembersLeaveNoHoleInLateTime(t *testing.T) {
 	c := newClass()

@@ -53,6 +53,15 @@ func (r *Room) trackDoubt(before *Room, lifeEnds bool, now Millis) {
 	}
 }
 
+// doubtServed notes that the owner has served a member after their visit was cut. That time is billed late.
+func (r *Room) doubtServed(h Hearing) {
+	for _, span := range h.Spans {
+		if slices.ContainsFunc(r.Attendance.Stays, func(s Stay) bool { return s.Member == span.Member && s.Cut != 0 && s.Cut < span.Served }) {
+			r.Doubted = max(r.Doubted, span.Served)
+		}
+	}
+}
+
 // remains is for a life whose visits are all over. It is nil if one relay saw them all, as nearly always.
 func (r *Room) remains(before *Room, now Millis) *Remains {
 	a, from := r.Attendance, max(before.Began, now.add(-EvidenceLasts))
