@@ -24,6 +24,7 @@ With [cheaper reads beside successions](reads-beside-successions.md) and [hitche
 
 With [the new rules for bills](fixes-after-0.7.md), no run has had webhooks on. Is every bill of the peak right by the load generators' own clocks, do identical and age hold with a checker that forgets nothing, and where does the time go now? That takes 40 relays and 120 generators, once before the work on speed and again after it.
 The tunnels leave 40 relays no slack. So do the same people pass on more and smaller relays, whose networks have a third to spare, through the eight faults and through a zone's loss?
+Relays of four cores turned out to be short of CPU. So the later runs add 32 relays of six cores to the 40, and ask the same of the new rules for the line and for relief.
 
 ## The table
 

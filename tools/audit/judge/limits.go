@@ -34,7 +34,7 @@ func (t *trial) muted() *Check {
 	c := &Check{Name: "muted", Unit: "packets sent against a mute", optional: !t.anyLimited()}
 	t.wantUnheard(c, record.Audio, func(l record.Limits) bool { return l.NoAudio })
 	t.wantUnheard(c, record.Video, func(l record.Limits) bool { return l.NoVideo })
-	t.wantUnheard(c, record.ScreenAudio, func(l record.Limits) bool { return l.NoScreen })
+	t.wantUnheard(c, record.ScreenAudio, func(l record.Limits) bool { return l.NoScreen || l.NoAudio })
 	return c
 }
 
