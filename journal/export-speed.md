@@ -148,3 +148,20 @@ The tests of `recording` have not become slower. With `-race` on four crowded co
 - A failover while a recorder holds sound for a capture time.
 - Firefox's stalls, and an MP4 with left-out pictures in Safari.
 - An erasure of many lessons beside running ones, on a slow bucket.
+
+## A second pass
+
+Each change leaves the exported file the same, byte for byte, in five of the benchmark's lessons. The cores wavered by a fifth between runs, so these are samples of `perf` for each 100 in the codecs and the scaler, in one run each of two VP8 cameras.
+
+| | The exporter | Its kernel time | ffmpeg's kernel time | All |
+| --- | --- | --- | --- | --- |
+| Before | 10.1 | 11.7 | 18.1 | 153 |
+| The canvas is cleared only when its cells change | 7.0 | 12.8 | 18.9 | 154 |
+| And the encoder's pipe borrows each picture, by `vmsplice` | 6.2 | 6.8 | 15.7 | 143 |
+
+The first gains 2%, which the total's noise hides. A borrowed picture must not change until it has been read. The pipe holds less than one, so it has been when the next is in, and the last is written plainly.
+
+**What stands in the way:** 70% of the CPU is now in x264, the decoders and the scaler. The rest is the decoders' pipes, one read and one copy in the encoder, and 3% for loading ffmpeg at each loss. Only codecs in one process would remove those, and that needs cgo.
+A still screen's decoder also pipes 30 pictures a second. Sending only new ones might save a tenth with cameras and a third without. It needs their times out of ffmpeg 5 to 9, and was not built.
+
+[The other commands were timed again](commands-speed.md).
