@@ -233,7 +233,7 @@ func (c *Cluster) join(whole *line.Party[*joiner], r *room.Room) error {
 	}
 	wall := c.config.Clock.Now()
 	return ask(c, func(p *plan.Planner, now time.Duration) error {
-		whole.Waited = max(whole.Waited, p.WaitedElsewhere(now, wall, *r))
+		whole.Waited = max(whole.Waited, p.WaitedElsewhere(now, *r))
 		return p.AdmitOrRefuse(now, wall, r, clients, whole.Waited)
 	})
 }

@@ -22,14 +22,19 @@ const (
 func Hold(client context.Context, tell func() bool) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithTimeout(client, longestHold)
 	giveUp, stopped := time.AfterFunc(Patience, cancel), make(chan struct{})
-	go func() {
+	telling := time.AfterFunc(queuedAfter, func() { // nearly every wait ends before, and then costs no goroutine
 		defer close(stopped)
-		for pause := queuedAfter; wait.Sleep(ctx, pause); pause = protocol.QueuedEvery {
+		for waits := ctx.Err() == nil; waits; waits = wait.Sleep(ctx, protocol.QueuedEvery) {
 			if tell() {
 				giveUp.Reset(Patience)
 			}
 		}
+	})
+	return ctx, func() {
+		if cancel(); telling.Stop() {
+			close(stopped)
+		}
+		<-stopped
 		giveUp.Stop()
-	}()
-	return ctx, func() { cancel(); <-stopped }
+	}
 }

@@ -21,7 +21,7 @@ func (r *Room) Reopen(now time.Time) {
 	}
 	fresh := New(r.ID, now)
 	r.Created, r.Budget, r.Members, r.Closed = fresh.Created, fresh.Budget, nil, false
-	r.Region, r.Rules, r.Refused = "", Rules{}, time.Time{}
+	r.Region, r.Rules, r.Refused, r.WaitedMS = "", Rules{}, time.Time{}, 0
 	r.Booked, r.Attended, r.Devices = time.Time{}, time.Time{}, nil
 	r.Restoring, r.Metadata, r.PastMetadata, r.Ended = Restoring{}, "", nil, 0
 }

@@ -103,6 +103,8 @@ type Room struct {
 	Outran time.Time `json:"outran,omitzero"`
 	// Refused is when the lesson last found no space. Every node goes by it, so its members are refused together.
 	Refused time.Time `json:"refused,omitzero"`
+	// WaitedMS is how long the lesson had waited for space when it was sent to its owner, which goes on counting. It is zero once that has answered.
+	WaitedMS int64 `json:"waited_ms,omitempty"`
 	// Removed holds when each ID was last removed, for a few minutes. A call from before then must not add it.
 	Removed map[string]time.Time `json:"removed,omitempty"`
 	// Rulings are by member.

@@ -30,20 +30,22 @@ func (p *Planner) AdmitOrRefuse(now time.Duration, wall time.Time, r *room.Room,
 	err := p.Admit(now, wall, r, clients, waited < patientFor)
 	switch {
 	case errors.Is(err, ErrNotNow) && p.overdue(now, waited):
-		r.Refused = wall.UTC()
+		r.Refused, r.WaitedMS = wall.UTC(), 0
 		return ErrFull
-	case r.Owner != was && r.Owner != p.self.Name:
-		r.Used = r.Used.Add(-min(waited, SpaceWithin)) // for WaitedElsewhere
+	case r.Owner == p.self.Name:
+		r.WaitedMS = 0
+	case r.Owner != was:
+		r.WaitedMS = waited.Milliseconds()
 	}
 	return err
 }
 
 // WaitedElsewhere is the wait of a lesson that a peer has just sent here, so that passing it on gives it no new bound.
-func (p *Planner) WaitedElsewhere(now time.Duration, wall time.Time, r room.Room) time.Duration {
-	if waited := wall.Sub(r.Used); p.cameWithin(now, r, awaitedFor) && waited < SpaceWithin+awaitedFor {
-		return max(waited, 0)
+func (p *Planner) WaitedElsewhere(now time.Duration, r room.Room) time.Duration {
+	if !p.cameWithin(now, r, awaitedFor) {
+		return 0
 	}
-	return 0
+	return time.Duration(r.WaitedMS) * time.Millisecond
 }
 
 // cameWithin reports whether a room was placed here that lately, and has had no client since. The watch may not show it yet.

@@ -54,10 +54,10 @@ func TestALessonThatIsPassedOnGetsNoNewBound(t *testing.T) {
 	}
 	r.Owner = "n0"
 	owner.write(r)
-	if waited := owner.WaitedElsewhere(owner.now, noon.Add(time.Second), r); waited != 9*time.Second {
+	if waited := owner.WaitedElsewhere(owner.now, r); waited != 8*time.Second {
 		t.Errorf("it has waited %v", waited)
 	}
-	if owner.run(awaitedFor); owner.WaitedElsewhere(owner.now, noon.Add(awaitedFor), r) != 0 {
+	if owner.run(awaitedFor); owner.WaitedElsewhere(owner.now, r) != 0 {
 		t.Error("a dial that came long after that inherits the wait")
 	}
 }

@@ -171,7 +171,7 @@ func (p *process) admit(id string, clients []string, queued func(), done func(ro
 	deadline, waited, full, orphan := p.w.now+admitWithin, time.Duration(0), false, room.Room{}
 	admit := func(r *room.Room) error {
 		plan.ReleaseOrphan(r, orphan)
-		waited = max(waited, p.planner.WaitedElsewhere(p.now(), p.wall(), *r))
+		waited = max(waited, p.planner.WaitedElsewhere(p.now(), *r))
 		err := p.planner.AdmitOrRefuse(p.now(), p.wall(), r, clients, waited)
 		if full = errors.Is(err, plan.ErrFull); full {
 			return nil
