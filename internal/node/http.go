@@ -45,7 +45,8 @@ func (n *node) serveHTTP(sockets *sockets) {
 	mux.Handle("/v1/", api.NewHandler(api.Config{
 		Store: n.store, Cluster: n.cluster, Reports: n.reports, SignToken: n.cluster.SignToken, Clock: n.clock, CurrentKeys: n.apiKeys,
 		Tokens: n.keys.Tokens, RoomExpiry: n.RoomExpiry, Archive: n.Archive, RecordingsName: n.latestRecordingsName, Links: n.links(),
-		ServesSince: n.servesSince, ExpectChange: n.cluster.ExpectChange, Observe: n.metrics.ObserveAPI, Log: n.log,
+		ServesSince: n.servesSince, ExpectChange: n.cluster.ExpectChange, AwaitsSpace: n.cluster.AwaitsSpace,
+		Observe: n.metrics.ObserveAPI, Log: n.log,
 	}))
 	mux.HandleFunc("GET /speedtest", speedTest)
 	mux.HandleFunc("POST /speedtest", speedTest)

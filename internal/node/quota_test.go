@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
-	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/platform/pki"
 	"github.com/brightbay/brightrelay/internal/store/storetest"
 )
@@ -53,11 +52,17 @@ func TestANodeThatStartsBesideAFullEtcdSaysSoAndJoinsOnceThereIsSpace(t *testing
 		}
 		return nil
 	})
-	knownbug.Expect(t, "full-etcd-stops-a-restart", func(t testing.TB) {
-		if _, err := second.api.Room(context.Background(), "maths"); err != nil {
-			t.Error("it serves no read:", err)
+	eventually(t, "it serves no read", func(ctx context.Context) error { _, err := second.api.Room(ctx, "maths"); return err })
+	eventually(t, "it serves no backup", func(ctx context.Context) error {
+		page, err := second.api.Backup(ctx, "")
+		if err == nil && len(page.Rooms) != 1 {
+			t.Errorf("its backup has %d rooms", len(page.Rooms))
 		}
+		return err
 	})
+	if _, err := second.api.Token(t.Context(), "maths", "ann", 0); err == nil {
+		t.Error("it dates a token by a clock that no peer has confirmed")
+	}
 	alarm(pb.AlarmRequest_DEACTIVATE)
 	eventually(t, "the second is not ready", func(context.Context) error { return expectStatus(s.http, second.url+"/readyz", http.StatusOK) })
 }

@@ -57,7 +57,9 @@ type Backup struct {
 // Backup returns the first page of the present, or the one at a page's Next and revision.
 func (s *Store) Backup(ctx context.Context, next string, revision int64) (Backup, error) {
 	b := backupReading{reader: s.reader(), Backup: Backup{Next: next}, revision: revision, live: s, readMany: s.transact}
-	b.books = func() (shelf, error) { return s.sharedShelf(ctx, s.reader(), layout.Books, b.revision, backupsBooksKeptFor) }
+	b.books = func() (shelf, error) {
+		return s.sharedShelf(ctx, s.reader(), layout.Books, b.revision, backupsBooksKeptFor)
+	}
 	b.events, b.named = s.delivered != nil, s.Version() >= room.Lessons.Since
 	err := b.fill(ctx, backupPageBytes)
 	if err == nil {

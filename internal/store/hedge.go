@@ -34,9 +34,11 @@ type UnavailableError string
 func (u UnavailableError) Error() string { return string(u) }
 func (UnavailableError) Unwrap() error   { return ErrUnavailable }
 
+// ErrFull refuses a write, while reads go on.
+const ErrFull UnavailableError = "the store is at its quota: database space exceeded"
+
 const (
 	errOverloaded UnavailableError = "the store has more changes than it can take"
-	errFull       UnavailableError = "the store is at its quota: database space exceeded"
 	errCorrupt    UnavailableError = "the store has raised etcd's alarm for corrupt data"
 )
 
@@ -223,7 +225,7 @@ func final(err error) error {
 	case errors.Is(known, rpctypes.ErrCompacted), errors.Is(known, rpctypes.ErrFutureRev):
 		return ErrCompacted
 	case errors.Is(known, rpctypes.ErrNoSpace):
-		return errFull
+		return ErrFull
 	case errors.Is(known, rpctypes.ErrCorrupt):
 		return errCorrupt
 	}

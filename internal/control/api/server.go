@@ -56,6 +56,8 @@ type Config struct {
 	Links       Links
 	// ExpectChange, unless nil, is told of the record that a call is about to replace. It must not wait.
 	ExpectChange func(room.Room)
+	// AwaitsSpace, unless nil, reports whether a full store keeps this node from joining.
+	AwaitsSpace func() bool
 	// RoomExpiry is how long an unused room is kept. Zero means for ever.
 	RoomExpiry time.Duration
 	Log        *slog.Logger
@@ -220,10 +222,18 @@ func (s *server) admit(r *http.Request, route string, handle handler) (any, erro
 	if err := cmp.Or(validatePath(r), validateParameters(r, route)); err != nil {
 		return nil, err
 	}
-	if !s.Clock.Settled() { // by then the node also knows the cluster's version, on which answers depend
+	if !s.Clock.Settled() && !s.readsFullStore(r, route) { // by then the node also knows the cluster's version, on which answers depend
 		return nil, errStarting
 	}
 	return s.byDeadline(r, handle)
+}
+
+// timeless routes answer from the store alone, whatever the time of day.
+var timeless = []string{"GET /v1/rooms", "GET /v1/rooms/{room}", "GET /v1/rooms/{room}/budget", "GET /v1/backup"}
+
+// readsFullStore lets a node that cannot join serve the backup that its store then needs most. A member's token is judged by the clock.
+func (s *server) readsFullStore(r *http.Request, route string) bool {
+	return slices.Contains(timeless, route) && !byMember(r) && !r.URL.Query().Has("settle") && s.AwaitsSpace != nil && s.AwaitsSpace()
 }
 
 func (s *server) keys() (full, readOnly []string) {

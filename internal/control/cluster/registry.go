@@ -48,6 +48,12 @@ func (c *Cluster) enter(ctx context.Context) error {
 	return err
 }
 
+// AwaitsSpace reports whether only a full store keeps this node from registering. It then knows the cluster's version.
+func (c *Cluster) AwaitsSpace() bool {
+	why := c.unregistered.Load()
+	return why != nil && errors.Is(*why, store.ErrFull)
+}
+
 func (c *Cluster) checkURL(ctx context.Context) error {
 	entries, err := c.config.Store.Relays(ctx)
 	for _, other := range entries {
