@@ -23,7 +23,11 @@ import (
 // Invariant: all that a round goes by was observed after its reads came. An election needs a vote from each
 // quorum, and a voter first leaves its term. So a quorum that is still in the leader's term has elected no other.
 
-const standingPath = "/brightrelay/v1/standing"
+const (
+	standingPath = "/brightrelay/v1/standing"
+	// roundEvery holds while reads overlap. On a quick network, thousands of rounds a second would take a core.
+	roundEvery = 2 * time.Millisecond
+)
 
 // standing is a member's place in raft, as it is in memory.
 type standing struct {
@@ -155,17 +159,23 @@ func (x *readIndex) join() *round {
 }
 
 func (x *readIndex) playRounds() {
-	for r := x.takeNext(); r != nil; r = x.takeNext() {
+	for {
+		x.mu.Lock()
+		r := x.next
+		x.next = nil
+		x.mu.Unlock()
+		began := time.Now()
 		r.index, r.err = x.find()
-		close(r.done)
-	}
-}
 
-func (x *readIndex) takeNext() (r *round) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	r, x.next, x.underWay = x.next, nil, x.next != nil
-	return r
+		x.mu.Lock()
+		more := x.next != nil
+		x.underWay = more
+		x.mu.Unlock()
+		if close(r.done); !more {
+			return
+		}
+		time.Sleep(roundEvery - time.Since(began))
+	}
 }
 
 // find takes raft's way too once the question is late, since raft's streams may work where a call does not.
