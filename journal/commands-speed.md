@@ -56,6 +56,9 @@ These are unchanged, and were timed again after their rewrite. The first four ro
 | A member of a 50-minute lesson in the bucket | 9.3 s, in 591 requests | |
 | An expiry of that lesson and 100 tiny ones | 4.7 s, in 1,230 requests | |
 
+In another run that member took 10.9 s. About 6 s of it was the server's own time, on those same cores, for 13 pages of versions and three deletions of 1,000 files, one after another. Most of the requests rewrite the lesson's 100 notes.
+Of the expiry's requests, 1,123 are listings: 11 for each lesson, where two might do. That is the next to mend.
+
 ## Stored webhooks
 
 One node delivers the events of rooms that have no owner. It sent 250,000 in 43 s, and used a whole core of the two. With 200 ms to the store, 60,000 took 50 s, since a page of 1,000 batches was dropped in eight writes, one after another.
