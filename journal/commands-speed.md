@@ -62,3 +62,5 @@ Of the expiry's requests, 1,123 are listings: 11 for each lesson, where two migh
 ## Stored webhooks
 
 One node delivers the events of rooms that have no owner. It sent 250,000 in 43 s, and used a whole core of the two. With 200 ms to the store, 60,000 took 50 s, since a page of 1,000 batches was dropped in eight writes, one after another.
+The writes now go at once, which took that to 34 s. The half second between pages now includes the store's time, which took it to 28 s. The bodies were the same, and none came twice.
+This may be why events fell behind at the turn of the hour, but that run was not repeated. A page still takes about ten trips to the store.

@@ -13,6 +13,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/brightbay/brightrelay/internal/store/checksum"
 	"github.com/brightbay/brightrelay/internal/store/layout"
@@ -120,16 +121,20 @@ func (s *Store) CountBacklog(ctx context.Context) (int, error) {
 	return int(found.GetCount()), err
 }
 
-// DropFromBacklog deletes batches.
+// DropFromBacklog deletes batches. A page of them takes the time of one write, or a slow store would set the pace of webhooks.
 func (s *Store) DropFromBacklog(ctx context.Context, keys []string) error {
+	const atOnce = 8
+	drops, ctx := errgroup.WithContext(ctx)
+	drops.SetLimit(atOnce)
 	for some := range slices.Chunk(keys, maxOps-1) {
 		writes := []*pb.RequestOp{putOp(layout.Barrier, nil)} // as in dropReceipts
 		for _, key := range some {
 			writes = append(writes, deleteOp(key))
 		}
-		if _, err := s.transact(ctx, &pb.TxnRequest{Success: writes}); err != nil {
+		drops.Go(func() error {
+			_, err := s.transact(ctx, &pb.TxnRequest{Success: writes})
 			return err
-		}
+		})
 	}
-	return nil
+	return drops.Wait()
 }

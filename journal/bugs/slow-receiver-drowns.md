@@ -14,7 +14,7 @@ Recent events may pass it in each type's reserve, and a request that a later one
 **Its limit:** in virtual time, that receiver catches up within ten minutes with up to 12 senders, and with 20 in 49 runs of 57. With 40 it did not, since their probes alone take a third of its time. In a cluster, a finished lesson's events pass to one sender within minutes.
 
 **Second fix:** each node began with 448 requests, let 40 recent events pass its window, and probed four times a second after timeouts. All of that grew with the nodes.
-[The window now starts small, and follows the time of the answers](../webhook-window.md). That receiver catches up with 40 and 60 senders. The entry has the cost.
+[The window now starts small, and follows the time of the answers](../webhook-window.md). That receiver catches up with 40 and 60 senders. The entry has the cost. The first case, on three real nodes, now catches up in three minutes, with 929 requests for 900 events.
 
 **Tests:** `TestOneWorkerCatchesUpAfterABurstFromFortyNodes`, `TestABurstFromFortyNodesKeepsABackendBusyAndWithinTheTimeout`, `TestABackendThatHasBecomeSlowWithNoQueueStillGetsManyRequests`, `TestASlowReceiverCatchesUpAfterABurst`, `TestAReceiverWithOneWorkerCatchesUpWithManySenders` and `TestASlowReceiverWithManyWorkersGetsManyRequestsAgainAfterAnOutage` in `internal/egress/webhook`.
 

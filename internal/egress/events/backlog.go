@@ -52,7 +52,8 @@ type rounds struct {
 // drainBacklog goes round and round the backlog, so that events which the receiver always refuses hold up no others.
 func (d *Dispatcher) drainBacklog(ctx context.Context, from Sources) {
 	var r rounds
-	for pause := pollEvery; wait.Sleep(ctx, pause); {
+	for began, pause := time.Now(), pollEvery; wait.Sleep(ctx, pause-time.Since(began)); { // a slow store's time counts towards the pause
+		began = time.Now()
 		if pause = pollEvery; d.sender.Stats().ReceiverDown && r.next == "" || !d.Reaches() {
 			pause = pollDownEvery
 		}
