@@ -22,13 +22,19 @@ test("a page with a wrong clock", async (t) => {
   const [cluster, browser] = await Promise.all([clusterFor(t), browserFor(t, chromium())]);
 
   for (const clock of [hourSlow, hourFast]) {
-    await t.test(`keeps a device off that was locked while it was open, and only then (${clock.name})`, async () => {
+    await t.test(`keeps a device off that was locked since its last press, and only then (${clock.name})`, async () => {
       const { id, members: [, student] } = await cluster.room({}, {});
       const allow = (/** @type {string[]} */ sources) => cluster.api("PATCH", `rooms/${id}/members/m1`, { may_publish: sources });
       await allow([]);
       await allow(["camera"]);
       const tab = await Tab.lobby(browser, cluster.info.api, student, [clock]);
-      await until("the devices", () => tab.page.$$eval("#microphone small, #camera small", (all) => all.every(({ hidden }) => hidden)));
+      const opened = () => until("the devices", () => tab.page.$$eval("#microphone small, #camera small", (all) => all.every(({ hidden }) => hidden)));
+      await opened();
+      for (const shown of [/Unmute\s+Start video/, /\bMute\s+Stop video/]) {
+        for (const button of ["#microphone", "#camera"]) await tab.click(button);
+        await tab.shows(shown);
+      }
+      await opened();
       await allow(["camera", "microphone"]);
       await tab.click("#join");
       await tab.shows(/Unmute\s+Stop video/);
