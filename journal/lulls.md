@@ -52,4 +52,7 @@ a silence counts from when the next report could have come, and from 160 ms afte
 
 **The cost.** A cut from a client with thin media is now found up to 160 ms later on a lossy link too. With a camera it is later by at most the gap between two packets.
 
+One relay of three then began to drop its packets to thin lessons, in one run for each build and loss. At 99% its rooms had all moved within 0.5 s before, and within 1 s after.
+At 70% that took 2 s and 2.5 s. At 50%, half had moved after 2 s and 2.5 s. `rehearse-peak` at 1/500 passed, with a worst resume of 1.4 s.
+
 **Not built.** Sending the periodic report in place of a sign of life would save 0.3 packets of a person's 57 (computed). Blind resends are 0.3 at rest. They rise to 0.8 while a queue grows, and end once the relay rations.
