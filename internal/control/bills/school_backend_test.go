@@ -76,7 +76,7 @@ var calls = map[string]struct {
 
 // callsApart change only what is known of archives, their holders and their links. They write no room, book or bill.
 var callsApart = []string{
-	"forgetHolder", "holdersWork", "confirmWork", "reportHoldings", "useArchive", "offerArchive", "moveArchive",
+	"forgetHolder", "holdersWork", "confirmWork", "recallSpools", "reportHoldings", "useArchive", "offerArchive", "moveArchive",
 	"announceRecording", "announceRecordingOfRoom", "makeLink", "checkLink",
 }
 
