@@ -11,6 +11,8 @@ the kernel ends when memory runs out. Members reach each other directly, whateve
 In a rush of joins the member lets its heap grow to five times what is live, in place of twice, unless `GOGC` is set. Allow it 3 GB for 300,000 rooms.
 Once a batch of writes has timed out, a member holds further batches back until its log has caught up, so that repeats cannot keep a full network full. Members compress the changes that they stream to each other, but not a copy of the database.
 
+Members confirm a read by [asking each other](../read-index.md) for their terms, and by raft's own messages if that takes over 50 ms. A node's second watch gets its events every 0.1 s at most.
+
 ## The store's identity
 
 A store gets a random identity when it is founded, or at its first start after an upgrade from version 0.2 or earlier. A store that you
