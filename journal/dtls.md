@@ -48,3 +48,38 @@ connection as ended, so its next call blocks for ever. Unaided, 4 of 137,000 han
 that nothing cancels. It is now stopped only by its own `Close`, and the 500 ms guard is gone.
 
 **Joint gains.** These were measured only together, so no part's own share is known: the changes that make up "tuned".
+
+## A client of our own
+
+**Problem.** pion's handshake was the largest part of a join: 4.6 ms of 24 for the three, where their public keys need 1.1. It parses and hashes each message several times, and each handshake made three goroutines or more.
+
+| Option | |
+| --- | --- |
+| `crypto/tls` by its interface for QUIC | DTLS has another ClientHello, and other labels in its key schedule. |
+| Ours for 1.3, and a handover to pion when the ServerHello says 1.2 | This was the plan. But pion must then believe that it sent our ClientHello. It takes 28 bytes of the random from a hook, and four from the clock, so the keys would be wrong whenever a second had passed between the two. |
+| Choose beforehand | Neither the SDP nor a page says which versions a browser has. |
+| **Ours for both versions** | 1.2 is 130 lines more, and the relay then has one handshake and not two. |
+| Ours in the Go client too | It would spare a load generator as much. But every test with that client now checks our side against another's reading of the standard, which is worth more. |
+
+Only the fourth was built. `dtlsclient` has what RFC 8827 demands of every peer, and the other kinds of certificate that pion took. It has no resumption, renegotiation, key update or connection IDs, and seals nothing with the keys of application data.
+It shares its records of 1.3 with the control channel. The primitives are the standard library's.
+
+**What guards it.** Each version is one function that reads the server's messages in their order, so there is no table of states in which a check could be passed by. A message counts only under the keys that are in use, and what came before a change of keys is dropped.
+The tests put pion's server behind a link that has its keys, and so can lie with them: a changed byte in any message, a message left out, one sent in the clear, a wrong Finished, a certificate without its key, and a downgrade. We took six checks out in turn, and a test failed each time.
+Nobody but its author had read it when this was written.
+
+**Browsers.** These are ms from ICE to a connection on `mobile15`, as median, p90 and worst, on the same seeds. Each cell is 80 handshakes, or 30 with RSA. None failed.
+
+| | pion | Ours |
+| --- | --- | --- |
+| Chromium, 1.3 | 102, 279, 694 | 101, 282, 696 |
+| With an RSA certificate | 117, 282, 424 | 107, 274, 428 |
+| Firefox, 1.3 | 96, 205, 459 | 96, 196, 497 |
+| With RSA | 101, 162, 339 | 103, 199, 394 |
+| Firefox, 1.2 | 96, 196, 500 | 95, 198, 493 |
+| With RSA | 100, 192, 391 | 98, 196, 348 |
+
+This Chromium could not be made to speak 1.2, so BoringSSL's 1.2 was tried only as the Node.js client has it. OpenSSL's `s_server` agreed on the keys in 1.2, with a cookie and small fragments, by ECDSA and by RSA. Safari was not tried. The gain is in [join-cost.md](join-cost.md#the-fourth-attempt-a-handshake-of-our-own).
+
+**What it costs.** There are 1,000 more lines that guard the media. A client with no control channel was also offered AES-256, ChaCha20 and CBC, and now gets AES-128-GCM like the rest.
+A flight is repeated only by the timer, and no longer in reply to the server's repeat. A session ticket, which it does not ask for, is not acknowledged. In return a standby's handshake is freed at the server's ACK, and not after 10 s.

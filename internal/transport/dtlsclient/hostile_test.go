@@ -235,3 +235,14 @@ func FuzzDatagrams(f *testing.F) {
 		}
 	})
 }
+
+func TestAnAlertInTheClearCountsForNothingOnceThereAreKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(protocol.Version1_3)
+		forged := new(records).append(nil, record{kind: protocol.ContentTypeAlert, content: []byte{2, 40}})
+		r.down = func(datagram []byte) [][]byte {
+			return slices.Insert(must(recordlayer.UnpackDatagram(datagram, recordlayer.UnpackDatagramConfig{})), 1, forged)
+		}
+		agree(t, r)
+	})
+}
