@@ -161,3 +161,60 @@ Nothing else that is small reaches 3%, so none of these was built. Shares are of
 
 **A wrong guess.** We took the 67,000 context switches a second of a machine at the peak for the relay's. They follow its packets: 14,500 a second with almost none, and about one more for each packet sent. So most are probably the test network's tunnel, though no trace there divides them.
 Packets for a join were not reduced. The two large steps under "What stands in the way" remain.
+
+## What the fixes to bills cost
+
+Nothing that `tools/joincost` can see. 57ca6be4 has them, and is the second row of the next table. It is level with f56a07b1 in the relays' CPU and the store's, and both make 1.03 writes of 6.6 kB for a join.
+Six rounds in turn on a busy machine agree: 22.2 to 33.8 ms before, and 23.3 to 26.8 after. The tool has no webhooks, and nobody leaves.
+
+## The fourth attempt: a handshake of our own
+
+**The aim was 14 ms, and it is missed: a join costs 0.89 of f56a07b1's.** In turn on four cores of a quiet EPYC machine, 400 joins at 40 a second took 17.1, 18.3, 18.0 and 15.7 ms each, against 19.6, 17.9, 19.6 and 20.2.
+
+The tool now also counts sleeps, packets and writes. For this table six builds ran side by side on that machine, four times, each on four cores of its own. They slow each other by a fifth.
+Each row includes those above it, and a little other work. Segments between nodes count twice.
+
+| For a join | Relays' ms, each run | Mean | Store's ms | TCP segments | At rest, a second |
+| --- | --- | --- | --- | --- | --- |
+| f56a07b1 | 26.0, 23.6, 23.7, 23.0 | 24.1 | 9.3 | 154 | 2.5 |
+| 57ca6be4 | 23.1, 24.2, 23.6, 20.6 | 22.9 | 9.1 | 156 | 2.5 |
+| [Our own DTLS client](dtls.md#a-client-of-our-own) | 24.4, 21.4, 21.3, 19.2 | 21.6 | 9.5 | 156 | 2.6 |
+| Gathered writes, pings with `quality`, and rounds of mirroring with no timer | 21.9, 22.2, 21.4, 20.3 | 21.5 | 9.5 | 147 | 2.2 |
+| e264ee91: fewer allocations, and other work on the store and the line | 20.0, 22.5, 21.3, 20.2 | 21.0 | 8.7 | 130 | 2.1 |
+| Not kept: [goroutines that are used again](variants/kept-goroutines.patch) | 21.5, 22.6, 21.3, 18.9 | 21.1 | 8.8 | 129 | 2.2 |
+
+Runs differ by more than any one step, so only the counts and the whole are sure. The handshake seems to gain 1.3 ms here, and in profiles its share fell from about 10% to 4.7%, besides its stacks and wake-ups.
+The fourth row's CPU is under the noise, and so is the fifth's. Of the fifth's 17 segments none is from this work.
+
+- **Gathered writes.** A route, a welcome and a roster each took a system call and a segment. Messages that wait together now share one. And the kernel no longer sends a bare ACK just before the reply to a ClientHello or a first request.
+- **Pings.** A quiet room's one ping in 2 s now leaves in the segment of a `quality` message, and its pong acknowledges both. A dead proxy is found as soon as before.
+- **Kept goroutines** took the growing of stacks from 3.6 or 4.2% of a profile to 3.1%, in one run each. That did not pay for a switch that tests must leave off.
+
+**Wrong guesses.** We expected 3.5 ms of the handshake, from the second attempt's table. Ours still takes 1.5 ms for the three in a profile, since it runs cold, and pion's 4.6 had been read with sampling on a slower machine.
+By reading, `lessonAfter` looked dear, since it clones the record and replays `Observe` at each upkeep. It is 0.3% of a rush and 0.6% of a relay at rest in the peak, so it stays as it is.
+
+### A person at rest
+
+A silent person costs the relays 0.5 to 0.9 ms a second, as before. In the peak on 40 machines, with 57ca6be4, the lessons' own steps were 11% of a resting relay's CPU, and the owner's watch over its clients 3%.
+
+| Packets a second that are neither media nor on its port | Each way | How it is known |
+| --- | --- | --- |
+| A person's sockets: `quality`, pings, keepalives and their ACKs | 1.1 before, and about 0.9 now | A capture on one machine, and the table above |
+| A relay with nobody on it, which is mostly heartbeats | 800 to 1,000 | The machines' counters |
+| All, on a relay with 2,250 people | 5,800 | The same |
+
+That leaves about 2,400 a second for the calls between relays, and whatever the rig itself sends. Profiles account for about 1,400: mirror calls, counts of probes for lossy clients, and reports on shared links.
+So this work spares a full relay under 1% of its packets, at rest and in the rush. None of these was built:
+
+| Option | Would spare, by estimate | Against |
+| --- | --- | --- |
+| Counts of probes in a datagram, and not by HTTP/2 | 1%, and a third of that in a later run | An older standby would take it for a ping. |
+| An estimate that is still climbing is mirrored only when it has doubled | Under 1% | A later run had a third of those calls already. |
+| No probes for someone whose `leave` waits for its turn | A quarter of the probes when all leave at once | It could not be measured on one machine. The rest go to people whose generator had stopped their media a second or two before it closed their sockets. |
+
+### What stands in the way now
+
+A trace of one relay shows 73 new goroutines and 118 wake-ups for each join, from over thirty places. The calls to standbys have a fifth of them, and no other place a tenth.
+In a profile that still includes the people at rest, the shards have 19%, the scheduler 12%, mirror calls at both ends 12%, the store's client and records 10%, TLS and HTTP 8%, DTLS 5% and stacks 4%. Offers and answers, written and read, are 2%.
+
+The one large step that is left is the socket with the first standby: about 3 ms, and a quarter of a join's packets. Without it, a takeover would begin with a TLS handshake for everyone, on the relay that has just been given their media. That puts the resume at risk, so we left it.
