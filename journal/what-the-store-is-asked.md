@@ -63,6 +63,24 @@ The new build is 57ca6be4 with only these changes. They ran in turn on 32 EPYC c
 **On quick disks the store carries no more lessons than before,** within the spread.
 `-bench Zone` with 1,300 joins and 11,000 reads a second ran there under `strace`, for syncs of 3 ms. It failed calls in one old run and two new ones, with a join's p99 at 0.2, 0.3 and 6.4 s against 3.7, 0.3 and 3.0. The members used less CPU in the bad runs, so I suspect the tracer.
 
+## On many machines
+
+Each ran once, on other machines. f4c8ad36 also has changes to the line and to placement, so **these gains are joint.** It has no pacing of rounds.
+
+| `peak`, 40 relays | 57ca6be4 | f4c8ad36 |
+| --- | --- | --- |
+| A change: median, p99 | 117, 536 ms | 65, 476 ms |
+| Its mean inside the node, at rest | 72 ms | 46 ms |
+| A call from a member's own node, in the rush | 12 to 41 ms | 6 to 8 ms |
+| Calls that failed in the 5 s in which everyone left; in the deletions | 90; 790 | 15; 1,740 |
+
+| `peak-zone` | Near 57ca6be4, 90 relays | f4c8ad36, 72 relays |
+| --- | --- | --- |
+| Writes of rooms a second, in the 15 s after the loss | 390 to 530 | 1,060 to 1,120 |
+| The two members' traffic 15 s after it | 97 MB/s | 37 MB/s |
+| A change: median, p99 | 0.22, 16 s | 0.05, 6.8 s |
+| Calls that failed in the deletions | 7,100 | 6,600 |
+
 ## Wrong guesses, and what was not built
 
 | Idea | Why not |
@@ -78,3 +96,4 @@ The new build is 57ca6be4 with only these changes. They ran in turn on 32 EPYC c
 
 - **A change is still three round trips and a half,** with the caller's. At p99 it meets a relay whose own round trip to the store is 0.1 to 0.3 s, so 0.1 s needs relays with slack.
 - **A member's CPU is spread thin:** applying 19%, gRPC 27%, raft's streams 15%, the log 7%, the index 7%, commits 6%. Three of a write's five keys, and three quarters of its bytes, are relays' copies. Fewer would need a new layout.
+- **A burst of deletions is still refused in part,** and on 40 relays twice as often as before. After the zone's loss answers took under 0.1 s meanwhile, so the limiters may refuse more than they must. That is not traced.
