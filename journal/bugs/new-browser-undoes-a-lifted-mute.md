@@ -12,6 +12,6 @@ So is a new tab of a browser in which Unmute has since been pressed in another r
 **Fix:** only a press counts as one, and a browser keeps it for that member of that room. With none, any lock that has ever ended keeps the device off.
 Keeping the last press in the room's record would add a write to the store for an Unmute. A limit on the lock's age would be one more timer.
 
-**Cost:** someone who was once locked presses Unmute once in each new browser, also weeks later. Local storage has a number for each device, member and room, under a hash.
+**Cost:** someone who was once locked presses Unmute once in each new browser, also weeks later, and also if they have done so in another. Local storage has a number for each device, member and room, under a hash.
 
 **Test:** "so does a browser that has never shown the classroom" in `web/test/switches.test.js`.

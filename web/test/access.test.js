@@ -146,7 +146,10 @@ test("who may do what", async (t) => {
     await student.click("#microphone");
     await tutor.plays(1);
     await closeWithoutErrors([student]);
-    const next = await Tab.join(browser, api, members[1]);
+    const next = await Tab.lobby(browser, api, members[1]); // in another browser, which needs a press of its own
+    for (const shown of [/Unmute/, /\bMute/]) await next.click("#microphone").then(() => next.shows(shown));
+    await until("the microphone", () => next.page.$eval("#microphone small", ({ hidden }) => hidden));
+    await next.click("#join");
     await next.isWarm();
     await tutor.plays(1);
     await closeWithoutErrors([tutor, next]);

@@ -111,20 +111,22 @@ test("switches", async (t) => {
   });
 
   await t.test("so does a browser that has never shown the classroom, or in which only someone else has pressed it", async () => {
-    for (const first of [true, false]) {
-      const { id, members } = await cluster.room({}, {});
-      for (const may_publish of [["camera"], ["camera", "microphone"]]) await change(id, { may_publish });
-      if (!first) {
-        await sleep(CLOCK_ERROR_MS);
-        const other = await Tab.lobby(browser, api, members[0]);
-        await other.shows(/Mute\s+Stop video/);
-        for (const shown of [/Unmute/, /\bMute/]) await other.click("#microphone").then(() => other.shows(shown));
-        await closeWithoutErrors([other]);
-      }
-      const student = await Tab.join(browser, api, members[1]);
-      await student.shows(/may use your microphone again[^]*Unmute\s+Stop video/);
-      await closeWithoutErrors([student]);
-    }
+    const { id, members } = await cluster.room({}, {});
+    for (const may_publish of [["camera"], ["camera", "microphone"]]) await change(id, { may_publish });
+    const student = await Tab.join(browser, api, members[1]);
+    const staysOff = /may use your microphone again[^]*Unmute\s+Stop video/;
+    await student.shows(staysOff);
+    const link = student.page.url();
+    await closeWithoutErrors([student]);
+
+    const shared = await Tab.lobby(browser, api, members[0]);
+    await sleep(CLOCK_ERROR_MS);
+    for (const shown of [/Unmute/, /\bMute/]) await shared.click("#microphone").then(() => shared.shows(shown));
+    await shared.page.goto("about:blank");
+    await shared.page.goto(link);
+    await shared.click("#join");
+    await shared.shows(staysOff);
+    await closeWithoutErrors([shared]);
   });
 
   await t.test("a lock of the microphone silences a shared screen, and nobody shares or ends the lesson while they wait", async () => {
