@@ -41,3 +41,19 @@ func TestAShortPauseAmongFullNetworksMovesNoRoom(t *testing.T) {
 	w.run(2 * time.Second)
 	knownbug.Over(t, "short-pause-among-full-networks", "the count of rooms that were taken as dead", w.moves[plan.Dead], 0, 25)
 }
+
+// Nothing shows before such a network is full, and nothing can be shed afterwards.
+func TestARushIntoNetworksThatFillOnTheWayInLeavesNoQueue(t *testing.T) {
+	skipUnderRace(t)
+	t.Parallel()
+	w := newWorld(1, 6, 1, 600)
+	w.limitInward(1.3)
+	for range len(w.lessons) * 7 / 10 {
+		w.after(w.between(0, 10*time.Second), func() { w.newLesson(2, 300*ms) })
+	}
+	w.run(25 * time.Second)
+	if w.moves[plan.Deaf]+w.moves[plan.Draining] > 0 {
+		t.Errorf("sound relays were emptied: %v", w.moves)
+	}
+	knownbug.Over(t, "rush-fills-the-way-in", "the longest queue", w.longestQueue(), longQueue, 5*time.Second)
+}
