@@ -107,11 +107,10 @@ func (p *Planner) newStandbys(now time.Duration, owned []*held, presence map[str
 	for _, name := range p.guardsOf(p.self.Name, accepts) {
 		l.guards = append(l.guards, l.relay(name))
 	}
-	largest := p.rooms.largest()
+	l.tolerance = max(p.rooms.reserved/max(len(preferred), 1)/4, p.rooms.largest())
 	if now-p.rooms.yieldedAt < evenAfterMove { // a standby that takes rooms uses up its share, and needs more to go on
-		largest /= 2
+		l.tolerance /= 2
 	}
-	l.tolerance = max(p.rooms.reserved/max(len(preferred), 1)/4, largest)
 	l.slack = min(l.tolerance, max(p.Report(now).Limit-p.rooms.reserved, 0)/max(len(preferred), 1))
 	l.fullShare = max(p.Report(now).Limit, p.rooms.reserved) / max(len(preferred), 1)
 	for _, h := range owned {
