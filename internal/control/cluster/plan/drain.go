@@ -105,7 +105,7 @@ func (p *Planner) excess(now time.Duration, owner string, theirs detect.Report) 
 		least = max(evenedShare*float64(theirs.Reserved), evenStreams/2)
 	}
 	switch {
-	case excess <= least || !p.burden.allows(ours.Reserved+evenStreams):
+	case excess <= least || !p.burden.Allows(ours.Reserved+evenStreams):
 		delete(unevenSince, owner)
 	case evening:
 		return excess

@@ -64,7 +64,7 @@ func (p *Planner) noteNetwork(now time.Duration) {
 	if p.OwnQueue(now) > 0 {
 		n.queuedAt, queue = now, p.health.Queue
 	}
-	p.burden.note(now, queue, p.rooms.reserved)
+	p.burden.Note(now, queue, p.rooms.reserved)
 	if n.full = full; full {
 		n.congestedAt = now
 	}

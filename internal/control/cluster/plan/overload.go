@@ -2,6 +2,7 @@ package plan
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -119,7 +120,7 @@ func (p *Planner) recovered(now time.Duration) bool {
 // lighter reports whether this relay would carry far less than a peer, for their cores, with so many more streams. Its network must bear them.
 func (p *Planner) lighter(peer detect.Report, more int) bool {
 	load := p.rooms.reserved + more
-	return float64(load)*peer.Cores <= (1-evenAtOnce)*float64(peer.Reserved)*p.cores() && p.burden.allows(load)
+	return float64(load)*peer.Cores <= (1-evenAtOnce)*float64(peer.Reserved)*p.cores() && p.burden.Allows(load)
 }
 
 // mayRelieve reports whether this relay can take a room from such an owner now.
@@ -138,4 +139,19 @@ func (p *Planner) noteRelief(now time.Duration, owner detect.Report) {
 		rooms *= 2
 	}
 	p.overload.nextRelief = max(p.overload.nextRelief, now-drainEvery) + time.Second/time.Duration(1+rooms/reliefOneIn)
+}
+
+// evensWithSpent reports whether a spent peer carries far more than this relay. Its lessons have little to lose, so they need not wait for a long calm here.
+func (p *Planner) evensWithSpent(now time.Duration, peer detect.Report) bool {
+	sound := p.recovered(now) && now-max(p.shortage.keepsTimeSince, p.zones.lostAt) >= provenAfter && !p.Lossy(now)
+	return sound && peer.Strain >= spentStrain && p.lighter(peer, evenStreams/2)
+}
+
+// urgency puts relief after other moves, and takes it first from the fullest owner.
+func (p *Planner) urgency(h *held, why Cause) int {
+	owner := p.Peers.LastReport(h.Owner)
+	if !why.optional() || owner.Strain < spentStrain {
+		return math.MaxInt32
+	}
+	return owner.Reserved + owner.Excess
 }

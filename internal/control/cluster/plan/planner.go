@@ -88,7 +88,7 @@ type Planner struct {
 	network        network
 	intake         intake
 	jam            jam
-	burden         burden
+	burden         capacity.Burden
 	crowded        string // a room
 	crowdedAt      time.Duration
 	// The times of the last of each. Unreached is word that no client reaches this relay.
@@ -197,7 +197,7 @@ func (p *Planner) Report(now time.Duration) detect.Report {
 		Unfit: p.Unfit(), Missed: p.reach.missed(), Unsignalled: p.reach.unsignalled(), Trial: p.reach.trial, TokenKeys: string(p.fitness.keys),
 		Starved: p.shortage.starved(now), Saturated: p.shortage.saturated(now), Halting: p.shortage.halting(now), Away: p.shortage.away,
 		Lagging: p.shortage.lagging(now), Congested: p.health.Congested, Queued: p.network.queued(now), Delivers: p.health.Delivers,
-		Strain: math.Ceil(10*p.intake.strain) / 10, Wary: !p.invites(), Jammed: p.jam.present(now), Excess: p.burden.excess(p.rooms.reserved),
+		Strain: math.Ceil(10*p.intake.strain) / 10, Wary: !p.invites(), Jammed: p.jam.present(now), Excess: p.burden.Excess(p.rooms.reserved),
 		Dropped: now-max(p.network.droppedAt, p.network.overflow.at) < shunFor,
 		Shunned: now-p.shortage.starvedAt < shunFor || p.latelyUnreached(now) || p.Lossy(now), Lossy: p.Lossy(now), StaysLossy: p.staysLossy(now),
 		Reserved: p.rooms.reserved, Largest: p.rooms.largest(), Capacity: p.bounded(p.health.Capacity), Cores: p.cores(),

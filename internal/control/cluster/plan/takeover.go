@@ -42,7 +42,7 @@ const (
 // The owner still forwards, so its rooms are drained: see drain.go.
 const (
 	Overloaded Cause = "starved"
-	Congested  Cause = "congested" // see relief.go
+	Congested  Cause = "congested" // its queue shows an excess
 	Draining   Cause = "drain"
 	Uneven     Cause = "uneven"
 	Far        Cause = "far" // see survey.go

@@ -1,11 +1,6 @@
-package plan
+package capacity
 
-import (
-	"math"
-	"time"
-
-	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
-)
+import "time"
 
 // A queue that grows by a fifth of a second in each second shows a load of which the network carries four fifths.
 // So a relay knows how much to give away, long before its queue has drained. See journal/relief.md.
@@ -20,8 +15,8 @@ const (
 	regrowth = 0.002
 )
 
-// burden is what a relay's queues have shown of the streams that its network bears.
-type burden struct {
+// Burden is what a relay's queues have shown of the streams that its network bears.
+type Burden struct {
 	bears  float64 // or zero, if it has had none
 	stands bool    // the queue by which it was judged
 	// The next slope begins at markAt, with the queue and the load of that time.
@@ -29,13 +24,14 @@ type burden struct {
 	load           int
 }
 
-// note is due every detect.PingEvery.
-func (b *burden) note(now, queue time.Duration, load int) {
+// Note takes the queue that stands behind the relay's own load, or zero. It is due several times a second.
+func (b *Burden) Note(now, queue time.Duration, load int) {
 	switch {
 	case queue == 0:
-		if *b = (burden{bears: b.bears, markAt: now + detect.PingEvery, load: load}); b.bears > 0 {
-			b.bears = max(b.bears, float64(load)) * (1 + regrowth*detect.PingEvery.Seconds())
+		if b.bears > 0 {
+			b.bears = max(b.bears, float64(load)) * (1 + regrowth*max(now-b.markAt, 0).Seconds())
 		}
+		*b = Burden{bears: b.bears, markAt: now, load: load}
 	case 50*load > 51*b.load, b.stands && 50*load < 49*b.load: // the packets that show another load must first get through the queue
 		b.markAt, b.load = now+queue+slopeOver, load
 	case now <= b.markAt || b.marked == 0:
@@ -43,31 +39,17 @@ func (b *burden) note(now, queue time.Duration, load int) {
 	case now-b.markAt >= slopeOver:
 		slope := min(float64(queue-b.marked)/float64(now-b.markAt), steepestSlope)
 		drain := min(max(float64(queue)/float64(drainsIn), leastDrain), mostDrain)
-		*b = burden{bears: float64(b.load) * (1 - slope) * (1 - drain), stands: true, markAt: now, marked: queue, load: load}
+		*b = Burden{bears: float64(b.load) * (1 - slope) * (1 - drain), stands: true, markAt: now, marked: queue, load: load}
 	}
 }
 
-// excess is the streams that should leave.
-func (b *burden) excess(load int) int {
+// Excess is the streams that should leave.
+func (b *Burden) Excess(load int) int {
 	if !b.stands {
 		return 0
 	}
 	return max(0, load-int(b.bears))
 }
 
-func (b *burden) allows(load int) bool { return b.bears == 0 || float64(load) <= b.bears }
-
-// evensWithSpent reports whether a spent peer carries far more than this relay. Its lessons have little to lose, so they need not wait for a long calm here.
-func (p *Planner) evensWithSpent(now time.Duration, peer detect.Report) bool {
-	sound := p.recovered(now) && now-max(p.shortage.keepsTimeSince, p.zones.lostAt) >= provenAfter && !p.Lossy(now)
-	return sound && peer.Strain >= spentStrain && p.lighter(peer, evenStreams/2)
-}
-
-// urgency puts relief after other moves, and takes it first from the fullest owner.
-func (p *Planner) urgency(h *held, why Cause) int {
-	owner := p.Peers.LastReport(h.Owner)
-	if !why.optional() || owner.Strain < spentStrain {
-		return math.MaxInt32
-	}
-	return owner.Reserved + owner.Excess
-}
+// Allows reports whether the network should bear a load.
+func (b *Burden) Allows(load int) bool { return b.bears == 0 || float64(load) <= b.bears }
