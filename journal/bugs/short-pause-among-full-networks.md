@@ -22,3 +22,4 @@ For real processes, apply [a patch](../variants/short-pause-rig.patch) and run `
 
 **What failed.** Keeping the 1.5 s for a peer that reports `Queued` fails `TestARationingRelaysDeathIsFoundAsSoonAsAnothers`, where a queue stands too.
 What differs is whether the standby has room, so the wait should probably depend on the standby's own network.
+That was [tried](../relief.md#what-failed): a wait wherever both relays are spent cures this test and fails that one, since both have full networks. Rooms do now go back to a relay that has returned, which was not measured for this case.

@@ -11,4 +11,5 @@ One seed in 60 showed that before the change, and another after it.
 
 **Cost:** in a small, full cluster a room may fail over to a relay that was starved within the last minute.
 
-**A lead:** of those 60 seeds, 11 and 18 now end with rooms that still move after their time. None did before the change to mirror calls. That was not traced.
+**Seeds 11 and 18** of those 60 then ended with rooms that still moved after their time. No room moved twice: evening out only ended half a second late.
+The returned relay's share of first standbys could fall a quarter short before it got another, so the last pairs came one at a time. An owner that is giving rooms away now bears half of that, and all 60 seeds pass.
