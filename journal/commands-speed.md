@@ -3,6 +3,14 @@
 [The first timing](export-speed.md#the-other-commands) left four gaps. Unless a row says otherwise, three nodes and the command shared two cores of a crowded Xeon, and each figure is one run or the range of a few.
 "Pairs" are 30,000 rooms with one lesson each, in 25 MB. "A term" is 4,000 rooms with 0 to 1,300 lessons, few of them with many, in 26 MB.
 
+`BenchmarkCommands` of `lab/control` ran with 20,000 rooms on eight cores of a quiet EPYC, three times in turn. The later build has other work in it too.
+
+| Seconds | 57ca6be4 | d1eb760c |
+| --- | --- | --- |
+| `backup` | 5.4, 6.1, 6.6 | 2.0, 2.2, 2.2 |
+| `restore` | 4.5, 4.7, 5.1 | 4.7, 4.9, 5.0 |
+| `rooms list` | 1.8, 1.8, 2.2 | 1.5, 1.8, 1.9 |
+
 ## Backup
 
 It made one call to the store for each room that had had a lesson, 16 at once. At the peak that was 64 s.
@@ -30,7 +38,7 @@ It held the file's text three times, and each decoded room three times. It now d
 | A term | 183 to 206 MB | 166 MB | 143 MB |
 
 A `backup` that replaces a file fell from 148 to 119 MB. The restored rooms were the same, but for what a restore draws anew.
-The time fell by a sixth, from 12.0 and 16.4 s to 9.8 and 13.6 s. It is the CPU of the command and of three members, with no peak in the profile. Pages go one at a time, since a room's parts must come in order.
+On two cores the time fell from 12.0 and 16.4 s to 9.8 and 13.6 s, and on eight it did not. It is the CPU of the command and of three members, with no peak in the profile. Pages go one at a time, since a room's parts must come in order.
 
 `rooms list` takes 2.5 s for the pairs, of which 2.1 s is CPU: decoding records, and hashing each member's `version`. It is unchanged.
 
