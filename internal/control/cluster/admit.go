@@ -94,11 +94,6 @@ func (c *Cluster) Holds(roomID string, join protocol.Join) bool {
 	return !join.Seen.Welcomed() && ask(c, (*plan.Planner).ExpectsStore)
 }
 
-// SendsOn implements signal.Directory.
-func (c *Cluster) SendsOn(roomID string) bool {
-	return len(c.ownedRecord(roomID).Clients) == 0 && ask(c, (*plan.Planner).SendsOn)
-}
-
 // readmitsTo reports whether a lesson runs here without the store. A dial that is not let in may be once it is made again.
 func (c *Cluster) readmitsTo(roomID string) bool {
 	return len(c.ownedRecord(roomID).Clients) > 0 && ask(c, (*plan.Planner).Storeless) > writeWithin

@@ -83,6 +83,7 @@ type Cluster struct {
 	peerHTTP  *http.Client
 	mirrors   callstream.Client
 	line      *line.Line[*joiner]
+	jam       jam
 	lookingUp atomic.Int64 // dials
 	reviewing sync.Mutex   // the line
 	readiness *latest.Reading[readiness]

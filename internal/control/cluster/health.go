@@ -29,8 +29,7 @@ func (c *Cluster) health() plan.Health {
 	h.MaxConnections, h.StandbyFull = c.config.Hub.MaxConnections(), c.config.Hub.StandbyFull()
 	h.Congested, h.Confined, h.Brief = c.config.Hub.Congested(), c.config.Hub.Confined(), c.config.Hub.Brief()
 	h.QueuedPlaces, h.Queue = c.config.Hub.QueuedPlaces(), c.config.Hub.Queue()
-	h.Queueing = c.config.Engine.Joins().Waiting() || c.config.ConnectionsWait != nil && c.config.ConnectionsWait()
-	h.WriteTakes = c.line.WriteTakes()
+	h.Jammed, h.WriteTakes = c.noteJam(), c.line.WriteTakes()
 	h.StoreBehind, h.StoreAnswered = c.config.Store.Behind()
 	h.Delivers = c.config.ReachesReceiver != nil && c.config.ReachesReceiver()
 	return h

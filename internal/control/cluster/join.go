@@ -47,16 +47,16 @@ func (c *Cluster) rank(j *joiner) line.Rank {
 		case j.seen.Welcomed() && (r.Standby != c.name || p.Peers.Verdict(now, r.Owner) != detect.Alive):
 			return line.Passing
 		case r.Owner == c.name:
-			return c.rankToWrite(p, r)
+			return c.rankToWrite(r)
 		}
 		return line.Unread
 	})
 }
 
 // rankToWrite is for a room that has no owner, or this one, or is about to lose its own.
-func (c *Cluster) rankToWrite(p *plan.Planner, r room.Room) line.Rank {
+func (c *Cluster) rankToWrite(r room.Room) line.Rank {
 	switch {
-	case len(r.Clients) > 0 || p.HasBegun(r, c.config.Clock.Now()):
+	case len(r.Clients) > 0 || plan.HasBegun(r, c.config.Clock.Now()):
 		return line.Running
 	case r.Owner != "":
 		return line.Owned
@@ -149,7 +149,7 @@ func (c *Cluster) settle(party *line.Party[*joiner], result store.Result) (unpla
 	case errors.Is(err, errForLine), errors.Is(err, plan.ErrNotNow):
 		rank := line.Unplaced
 		if errors.Is(err, errForLine) {
-			rank = ask(c, func(p *plan.Planner, _ time.Duration) line.Rank { return c.rankToWrite(p, result.Room) })
+			rank = c.rankToWrite(result.Room)
 		}
 		if rank == line.Unplaced && party.Record.ID == "" && c.line.Len() > line.MaxDials {
 			finish(party, store.Result{Err: line.ErrFull})
@@ -190,13 +190,29 @@ func finish(party *line.Party[*joiner], result store.Result) {
 	party.Done()
 }
 
-// reviewSpace lets the lessons go on for which there is an answer by now.
+// reviewSpace lets the lessons go on for which there is an answer by now, the oldest first.
 func (c *Cluster) reviewSpace(context.Context) {
 	c.reviewing.Lock()
 	defer c.reviewing.Unlock()
-	var review plan.Review
+	type kind struct {
+		region, owner    string
+		seated, watchers int
+	}
+	unanswered := map[kind]time.Duration{} // the longest wait of each. A longer line then costs no more.
 	c.line.Review(func(m line.Memory) bool {
-		return ask(c, func(p *plan.Planner, now time.Duration) bool { return p.Answers(now, &review, m.Record, m.Waited) })
+		k := kind{region: m.Record.Region, owner: m.Record.Owner}
+		k.seated, k.watchers = m.Record.Headcount()
+		return ask(c, func(p *plan.Planner, now time.Duration) bool {
+			if held, _ := p.Room(m.Record.ID); held.Revision > m.Record.Revision && held.Owner != m.Record.Owner {
+				return true // a roommate has had it placed through another node
+			} else if longest, tried := unanswered[k]; tried && m.Waited <= longest {
+				return false
+			} else if p.Answers(now, m.Record, m.Waited) {
+				return true
+			}
+			unanswered[k] = m.Waited
+			return false
+		})
 	})
 }
 
@@ -231,9 +247,10 @@ func (c *Cluster) join(whole *line.Party[*joiner], r *room.Room) error {
 	for _, j := range party {
 		plan.ReleaseOrphan(r, j.orphan)
 	}
-	wall := c.config.Clock.Now()
+	if r.Owner == c.name { // passing a lesson on gives it no new bound
+		whole.Waited = max(whole.Waited, time.Duration(r.WaitedMS)*time.Millisecond)
+	}
 	return ask(c, func(p *plan.Planner, now time.Duration) error {
-		whole.Waited = max(whole.Waited, p.WaitedElsewhere(now, *r))
-		return p.AdmitOrRefuse(now, wall, r, clients, whole.Waited)
+		return p.AdmitOrRefuse(now, c.config.Clock.Now(), r, clients, whole.Waited)
 	})
 }

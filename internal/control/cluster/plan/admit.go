@@ -23,10 +23,10 @@ var (
 )
 
 // Admit edits a room for members who are joining through this relay. It gives the room relays if it has none,
-// and lists the clients if this one is the owner. A patient caller is given neither a far relay nor a host of the store while a better one may have space.
+// and lists the clients if this one is the owner. A patient caller is given no relay that is far, jammed or a host of the store while a better one may have space.
 func (p *Planner) Admit(now time.Duration, wall time.Time, r *room.Room, clients []string, patient bool) error {
 	if r.Owner == "" || r.Owner == p.self.Name && len(r.Clients) == 0 {
-		begun := p.HasBegun(*r, wall)
+		begun := HasBegun(*r, wall)
 		if !begun && WasRefused(*r, wall, 0) {
 			return ErrFull
 		}
@@ -34,7 +34,16 @@ func (p *Planner) Admit(now time.Duration, wall time.Time, r *room.Room, clients
 		if err != nil {
 			return err
 		}
-		p.start(now, r, owner, begun)
+		if owner != r.Owner {
+			if r.Owner != "" {
+				r.Release()
+			}
+			r.Owner = owner
+			r.SetStandbys(p.firstStandbys(now, *r))
+		}
+		if owner == p.self.Name && !begun && p.lineup != nil {
+			p.lineup.assign(now, r)
+		}
 		r.Used, r.Refused = wall.UTC(), time.Time{}
 	} else {
 		p.placer.found(r.ID, r.Owner)
@@ -49,10 +58,8 @@ func (p *Planner) Admit(now time.Duration, wall time.Time, r *room.Room, clients
 }
 
 // HasBegun reports whether a room is in mid-lesson. The lists alone cannot say, since both may empty between a move and the first reconnect.
-// Nor can the record: a node of 38a3309 erases Attended with any write.
-func (p *Planner) HasBegun(r room.Room, wall time.Time) bool {
-	h := p.rooms.held[r.ID]
-	return len(r.Former) > 0 || wall.Sub(r.Attended) < begunFor || h != nil && h.entered && h.Tenure() == r.Tenure()
+func HasBegun(r room.Room, wall time.Time) bool {
+	return len(r.Former) > 0 || wall.Sub(r.Attended) < begunFor
 }
 
 // place finds space for a lesson, and holds it for the write. The owner has the last word, since several nodes may have chosen it at once.
@@ -72,8 +79,8 @@ func (p *Planner) place(now time.Duration, r room.Room, begun, patient bool) (ow
 	case len(candidates) == 0:
 		return "", ErrNoRelay
 	}
-	if patient {
-		p.closeJammed(candidates, cost(r))
+	for i, c := range candidates {
+		candidates[i].closed = c.closed || patient && c.jammed && p.hasCalmer(c, candidates, cost(r))
 	}
 	// A lesson in progress stays where it is, but the next one goes to the room's region, however soon it follows.
 	betweenLessons := r.Region != "" && r.Attendance.Started == 0 && len(r.Attendance.Stays) > 0
@@ -83,7 +90,7 @@ func (p *Planner) place(now time.Duration, r room.Room, begun, patient bool) (ow
 		// More may have been sent here than fit. The first to come get the space.
 		here.reserved -= p.rooms.awaited
 		owner = p.placer.choose(now, r.ID, cost(r), []candidate{here})
-		if owner == "" && !begun && p.cameWithin(now, r, ReportLag) {
+		if h := p.rooms.held[r.ID]; owner == "" && !begun && (h == nil || h.Tenure() != r.Tenure() || now-h.since < ReportLag) {
 			return "", ErrNotNow // the peers' reports are from before the crowd that it came with, and it would go to and fro
 		}
 	}
@@ -108,18 +115,16 @@ func (p *Planner) place(now time.Duration, r room.Room, begun, patient bool) (ow
 	return "", ErrNotNow
 }
 
-// start gives a room the owner that place has found, and standbys.
-func (p *Planner) start(now time.Duration, r *room.Room, owner string, begun bool) {
-	if owner != r.Owner {
-		if r.Owner != "" {
-			r.Release()
-		}
-		r.Owner = owner
-		r.SetStandbys(p.firstStandbys(now, *r))
-	}
-	if owner == p.self.Name && !begun && p.lineup != nil {
-		p.lineup.assign(now, r)
-	}
+// hasCalmer reports whether a relay that is no farther than one, and is not jammed, has space.
+func (p *Planner) hasCalmer(than candidate, among []candidate, cost int) bool {
+	return slices.ContainsFunc(among, func(c candidate) bool {
+		return !c.jammed && !c.closed && !p.hostsStore(c.name) && c.distance <= than.distance && c.reserved+cost <= c.limit
+	})
+}
+
+// SendsOn reports whether a new lesson would go to a peer because this relay is jammed.
+func (p *Planner) SendsOn(now time.Duration) bool {
+	return p.health.Jammed && p.hasCalmer(candidate{}, p.candidates(now, room.Room{}, p.accepts), cost(room.Room{}))
 }
 
 // candidates lists the relays in view that pass a test, this one first.

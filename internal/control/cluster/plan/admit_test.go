@@ -70,21 +70,6 @@ func TestALessonThatHasBegunIsNotRefusedOnceItsListsAreEmpty(t *testing.T) {
 	}
 }
 
-func TestALessonThatItsOwnerHasSeenIsNotRefusedThoughItsRecordHasForgotten(t *testing.T) {
-	f, r := full(), running("r", 2, "n0")
-	f.write(r)
-	r.Clients = nil
-	f.write(r)
-	if _, err := f.admit(f.room("r")); err != nil {
-		t.Error(err)
-	}
-	r.Epoch++
-	f.write(r)
-	if _, err := f.admit(f.room("r")); !errors.Is(err, ErrNotNow) {
-		t.Errorf("under a later epoch: got %v", err)
-	}
-}
-
 func TestALessonThatHasBegunIsNotRefusedThroughADrainingRelay(t *testing.T) {
 	f := newFixture(3)
 	f.Stop(f.now)

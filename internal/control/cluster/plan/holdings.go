@@ -36,10 +36,10 @@ type holdings struct {
 	reserved int
 	awaited  int // the part of it with no client yet
 	absent   int // the part of it for members who did not come with the others
-	// Waiting is the part of that for rooms whose first member is still alone, and alone has those who have only just come too.
-	waiting, alone int
-	seats          int // of the same rooms as reserved
-	bySize         map[int]int
+	// Waiting is the part of that for rooms whose first member is still alone.
+	waiting int
+	seats   int // of the same rooms as reserved
+	bySize  map[int]int
 	// partners counts, for each peer, the rooms that we both serve, and owners those of them that are its own.
 	partners, owners map[string]int
 	// backed is the cost, for each peer, of its running rooms whose first standby this relay is.
@@ -256,7 +256,7 @@ func (hs *holdings) tally(h *held, sign int) {
 		if len(h.Clients) == 0 {
 			hs.awaited += sign * cost(h.Room)
 		} else if !h.gathered && len(h.Former) == 0 {
-			hs.waiting, hs.alone = hs.waiting+sign*h.absent, hs.alone+sign*cost(h.Room)
+			hs.waiting += sign * h.absent
 		}
 		add(hs.bySize, cost(h.Room), sign)
 		fallthrough

@@ -19,9 +19,8 @@ func TestAJammedRelayKeepsAndGetsNoNewLessonWhileAnotherHasSpace(t *testing.T) {
 	}
 	f.report("n1", func(r *detect.Report) { r.Jammed = true })
 	f.report("n2", func(r *detect.Report) { r.Reserved = 2000 })
-	f.health.Queueing = true
-	f.run(jammedAfter / 2)
-	expect("behind a class", "n0", false, room.Room{})
+	expect("with time to spare", "n0", false, room.Room{})
+	f.health.Jammed = true
 	f.run(time.Second)
 	expect("behind a crowd", "n2", true, room.Room{})
 	sent := room.Room{ID: "sent here before", Owner: "n0", Epoch: 1}
@@ -30,8 +29,4 @@ func TestAJammedRelayKeepsAndGetsNoNewLessonWhileAnotherHasSpace(t *testing.T) {
 	expect(sent.ID, "n2", true, sent)
 	f.report("n2", func(r *detect.Report) { r.Jammed = true })
 	expect("when all are jammed", "n0", false, room.Room{})
-	f.health.Queueing = false
-	if f.run(jamLasts); f.Report(f.now).Jammed {
-		t.Error("the jam has no end")
-	}
 }

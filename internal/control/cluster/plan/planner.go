@@ -46,8 +46,8 @@ type Health struct {
 	Busy            []float64
 	Shed            []int
 	Streams, People int
-	// Queueing says that connections or joins wait for its processors just now.
-	Queueing bool
+	// Jammed is as in a report.
+	Jammed bool
 	// WriteTakes is how long the last write of joins took.
 	WriteTakes time.Duration
 	// Delivers and StandbyFull are as in a report.
@@ -87,7 +87,6 @@ type Planner struct {
 	overload       overload
 	network        network
 	intake         intake
-	jam            jam
 	burden         capacity.Burden
 	crowded        string // a room
 	crowdedAt      time.Duration
@@ -147,7 +146,6 @@ func (p *Planner) Tick(now time.Duration, health Health) (pings []Ping) {
 		p.storeSeen = max(p.storeSeen, now-health.StoreAnswered)
 	}
 	p.shortage.tick(now, health)
-	p.jam.tick(now, health.Queueing)
 	p.placer.writeTakes = health.WriteTakes
 	p.noteDrops(now)
 	if now-p.chosenAt >= detect.PingEvery-detect.TickEvery/2 {
@@ -197,7 +195,7 @@ func (p *Planner) Report(now time.Duration) detect.Report {
 		Unfit: p.Unfit(), Missed: p.reach.missed(), Unsignalled: p.reach.unsignalled(), Trial: p.reach.trial, TokenKeys: string(p.fitness.keys),
 		Starved: p.shortage.starved(now), Saturated: p.shortage.saturated(now), Halting: p.shortage.halting(now), Away: p.shortage.away,
 		Lagging: p.shortage.lagging(now), Congested: p.health.Congested, Queued: p.network.queued(now), Delivers: p.health.Delivers,
-		Strain: math.Ceil(10*p.intake.strain) / 10, Wary: !p.invites(), Jammed: p.jam.present(now), Excess: p.burden.Excess(p.rooms.reserved),
+		Strain: math.Ceil(10*p.intake.strain) / 10, Wary: !p.invites(), Jammed: p.health.Jammed, Excess: p.burden.Excess(p.rooms.reserved),
 		Dropped: now-max(p.network.droppedAt, p.network.overflow.at) < shunFor,
 		Shunned: now-p.shortage.starvedAt < shunFor || p.latelyUnreached(now) || p.Lossy(now), Lossy: p.Lossy(now), StaysLossy: p.staysLossy(now),
 		Reserved: p.rooms.reserved, Largest: p.rooms.largest(), Capacity: p.bounded(p.health.Capacity), Cores: p.cores(),

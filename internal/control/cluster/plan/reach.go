@@ -125,7 +125,7 @@ func (p *Planner) canBeSpared(now time.Duration) bool {
 	return p.health.Streams == 0 && closed < max(1, (len(live)+1)/unfitOneIn) && slices.ContainsFunc(p.Peers.Watched(), func(name string) bool {
 		r := p.Peers.LastReport(name)
 		// A relay that has stood still hears nobody for a moment, which must not open it again.
-		unheard := p.reach.fault != "" && p.Peers.Verdict(now, name) == detect.Undecided && p.Peers.HeardSince(now-SpaceWithin, name) && !r.Draining
+		unheard := p.reach.fault != "" && p.Peers.Verdict(now, name) == detect.Undecided && p.Peers.HeardSince(now-10*time.Second, name) && !r.Draining
 		return (p.accepts(now, name) || unheard) && !r.Missed
 	})
 }

@@ -1,9 +1,7 @@
 package plan
 
 import (
-	"cmp"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -12,7 +10,8 @@ import (
 // Placement says "here" or "not now". Only the line says `full`, once a lesson has waited for SpaceWithin. See journal/here-or-not-now.md.
 const (
 	// SpaceWithin outlasts a stall, a hitch of the network, and the time that a crowd's cost takes to show.
-	SpaceWithin = 10 * time.Second
+	// It leaves 3 s of a dial's 12 for its way here and to one more relay, which takes about hopTakes behind full networks.
+	SpaceWithin, hopTakes = 9 * time.Second, time.Second
 	// patientFor lets reports and measures settle, before a lesson is given a worse place.
 	patientFor = 6 * ReportLag
 	// refusedFor is how long a refusal also holds for the room's other members, who would be alone in it.
@@ -35,23 +34,9 @@ func (p *Planner) AdmitOrRefuse(now time.Duration, wall time.Time, r *room.Room,
 	case r.Owner == p.self.Name:
 		r.WaitedMS = 0
 	case r.Owner != was:
-		r.WaitedMS = waited.Milliseconds()
+		r.WaitedMS = (waited + min(waited, hopTakes)).Milliseconds()
 	}
 	return err
-}
-
-// WaitedElsewhere is the wait of a lesson that a peer has just sent here, so that passing it on gives it no new bound.
-func (p *Planner) WaitedElsewhere(now time.Duration, r room.Room) time.Duration {
-	if !p.cameWithin(now, r, awaitedFor) {
-		return 0
-	}
-	return time.Duration(r.WaitedMS) * time.Millisecond
-}
-
-// cameWithin reports whether a room was placed here that lately, and has had no client since. The watch may not show it yet.
-func (p *Planner) cameWithin(now time.Duration, r room.Room, span time.Duration) bool {
-	h := p.rooms.held[r.ID]
-	return r.Owner == p.self.Name && (h == nil || h.Tenure() != r.Tenure() || !h.entered && now-h.since < span)
 }
 
 // overdue counts only the time with a store. Without one, no relay takes a lesson.
@@ -59,42 +44,26 @@ func (p *Planner) overdue(now, waited time.Duration) bool {
 	return min(waited, now-p.storeMissed) >= SpaceWithin
 }
 
-// Review is one pass over the lessons that wait, the oldest first.
-type Review struct {
-	// unplaced is the least cost that has found no space, by region and owner. A longer line then costs no more.
-	unplaced map[[2]string]int
-}
-
 // Answers reports, without the store, whether AdmitOrRefuse has an answer for a lesson that waits. If that is a relay, the space is held for it.
-func (p *Planner) Answers(now time.Duration, pass *Review, r room.Room, waited time.Duration) bool {
-	if h := p.rooms.held[r.ID]; h != nil && h.Revision > r.Revision && h.Owner != r.Owner {
-		return true // a roommate has had it placed through another node
+func (p *Planner) Answers(now time.Duration, r room.Room, waited time.Duration) bool {
+	if _, err := p.place(now, r, false, waited < patientFor); !errors.Is(err, ErrNotNow) {
+		return true
 	}
-	like := [2]string{r.Region, r.Owner}
-	if least, tried := pass.unplaced[like]; !tried || cost(r) < least {
-		if _, err := p.place(now, r, false, waited < patientFor); !errors.Is(err, ErrNotNow) {
-			return true
-		}
-		if pass.unplaced == nil {
-			pass.unplaced = map[[2]string]int{}
-			p.watchEmptiest(now)
-		}
-		pass.unplaced[like] = cost(r)
-	}
+	p.watchEmptiest(now)
 	return p.overdue(now, waited)
 }
 
-// watchEmptiest brings into view the relays that are likeliest to have space, or have never been heard.
+// watchEmptiest brings into view the relay that is likeliest to have space, or has never been heard.
 func (p *Planner) watchEmptiest(now time.Duration) {
-	var names []string
+	var best string
 	for _, r := range p.ring.relays {
-		if r.Name != p.self.Name && !r.Draining && !p.census.peers[r.Name].draining && p.silentSince[r.Name] == 0 && !p.hostsStore(r.Name) {
-			names = append(names, r.Name)
+		usable := r.Name != p.self.Name && !r.Draining && !p.census.peers[r.Name].draining && p.silentSince[r.Name] == 0 && !p.hostsStore(r.Name)
+		if usable && (best == "" || p.census.peers[r.Name].fill < p.census.peers[best].fill) {
+			best = r.Name
 		}
 	}
-	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(p.census.peers[a].fill, p.census.peers[b].fill) })
-	for _, name := range names[:min(len(names), samplesPerRound)] {
-		p.Peers.Watch(now, name)
+	if best != "" {
+		p.Peers.Watch(now, best)
 	}
 }
 

@@ -12,13 +12,13 @@ import (
 
 // await reviews a lesson as the line does, and returns its answer and the whole wait.
 func (f *fixture) await(r *room.Room, waited time.Duration) (time.Duration, error) {
-	for ; !f.Answers(f.now, new(Review), *r, waited) && waited < time.Minute; waited += detect.PingEvery {
+	for ; !f.Answers(f.now, *r, waited) && waited < time.Minute; waited += detect.PingEvery {
 		f.run(detect.PingEvery)
 	}
 	return waited, f.AdmitOrRefuse(f.now, noon, r, []string{"ann"}, waited)
 }
 
-func TestWhateverKeepsTheRelaysShutAWaitEndsInTenSeconds(t *testing.T) {
+func TestWhateverKeepsTheRelaysShutAWaitEndsInTime(t *testing.T) {
 	for name, shut := range map[string]func(*detect.Report){
 		"full":  func(r *detect.Report) { r.Reserved = r.Limit },
 		"paced": func(r *detect.Report) { r.Wary, r.Strain = true, 1 },
@@ -45,28 +45,26 @@ func TestTimeWithoutAStoreIsNoWaitForSpace(t *testing.T) {
 	}
 }
 
-func TestALessonThatIsPassedOnGetsNoNewBound(t *testing.T) {
-	sender, owner, r := newFixture(2), full(), room.Room{ID: "r"}
+func TestALessonThatIsPassedOnTakesItsWaitAlongUntilItIsAnswered(t *testing.T) {
+	sender, r := newFixture(2), room.Room{ID: "r"}
 	sender.health.Capacity = 0
 	sender.run(time.Second)
-	if _, err := sender.await(&r, 8*time.Second); err != nil || r.Owner != "n1" {
-		t.Fatalf("got %v, on %q", err, r.Owner)
+	if _, err := sender.await(&r, 8*time.Second); err != nil || r.Owner != "n1" || r.WaitedMS != 9000 {
+		t.Fatalf("got %v, on %q, after %d ms", err, r.Owner, r.WaitedMS)
 	}
 	r.Owner = "n0"
-	owner.write(r)
-	if waited := owner.WaitedElsewhere(owner.now, r); waited != 8*time.Second {
-		t.Errorf("it has waited %v", waited)
-	}
-	if owner.run(awaitedFor); owner.WaitedElsewhere(owner.now, r) != 0 {
-		t.Error("a dial that came long after that inherits the wait")
+	for _, owner := range []*fixture{full(), newFixture(1)} {
+		answered := r.Clone()
+		if _, err := owner.await(&answered, 8*time.Second); answered.WaitedMS != 0 {
+			t.Errorf("after %v, the next lesson would inherit the wait", err)
+		}
 	}
 }
 
 func TestSpaceThatComesFreeIsHeldForTheOldestLesson(t *testing.T) {
 	f, old, young := full(), room.Room{ID: "old"}, room.Room{ID: "young"}
 	f.Remove("first", 9)
-	pass := new(Review)
-	if !f.Answers(f.now, pass, old, 2*time.Second) || f.Answers(f.now, pass, young, time.Second) {
+	if !f.Answers(f.now, old, 2*time.Second) || f.Answers(f.now, young, time.Second) {
 		t.Error("the review has not chosen just the older")
 	}
 	_, second := f.admit(young)

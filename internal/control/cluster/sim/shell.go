@@ -171,7 +171,9 @@ func (p *process) admit(id string, clients []string, queued func(), done func(ro
 	deadline, waited, full, orphan := p.w.now+admitWithin, time.Duration(0), false, room.Room{}
 	admit := func(r *room.Room) error {
 		plan.ReleaseOrphan(r, orphan)
-		waited = max(waited, p.planner.WaitedElsewhere(p.now(), *r))
+		if r.Owner == p.name {
+			waited = max(waited, time.Duration(r.WaitedMS)*ms)
+		}
 		err := p.planner.AdmitOrRefuse(p.now(), p.wall(), r, clients, waited)
 		if full = errors.Is(err, plan.ErrFull); full {
 			return nil
@@ -181,7 +183,7 @@ func (p *process) admit(id string, clients []string, queued func(), done func(ro
 	var join func()
 	var review func(room.Room)
 	review = func(r room.Room) {
-		if p.planner.Answers(p.now(), new(plan.Review), r, waited) {
+		if p.planner.Answers(p.now(), r, waited) {
 			deadline = p.w.now + admitWithin
 			join()
 			return
