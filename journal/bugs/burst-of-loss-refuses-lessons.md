@@ -1,6 +1,6 @@
 # A short burst of loss makes a sound cluster refuse lessons
 
-**State.** Fixed for any number of bursts between the relays. Open for bursts that keep coming and meet most of their clients too. No release had it.
+**State.** Fixed. Bursts that keep coming and meet most of the clients too were played again only in the simulator. No release had it.
 
 **Found by.** A model, testing the fix for [full networks with short queues](full-network-moves-rooms.md).
 
@@ -13,10 +13,11 @@ A full network with no queue overflows again at each pace, so its strain stays h
 
 **Cost.** Such a network says `full` later than one with a queue. Joins still wait while a burst lasts. One of 5 s held some for 9 s.
 
-**What stays open.** Bursts that meet the clients too, and keep coming for a third of the time, pass for a full network. On five real nodes, four of 2 s in 14 s refused 6 newcomers of 120, at a tenth of the capacity.
+**What stayed open.** Bursts that meet the clients too, and keep coming for a third of the time, passed for a full network. On five real nodes, four of 2 s in 14 s refused 6 newcomers of 120, at a tenth of the capacity.
+A lesson now [waits 9 s for space](../here-or-not-now.md), and gets in between two bursts.
 
 **Test.** `TestABurstOfLossRefusesNobody`, the two of a second burst, `TestAnyNumberOfBurstsBetweenRelaysRefusesNobody` and `TestNetworksWithNoQueueRefuseACrowdInTime` in `internal/control/cluster/sim`.
-`TestManyBurstsOfLossThatMeetTheClientsTooRefuseNobody` is expected to fail.
+`TestManyBurstsOfLossThatMeetTheClientsTooRefuseNobody` is for those that meet the clients.
 
 **What failed.** Taking the second overflow within a minute as proof, if half of the clients had lost packets too. A burst that met the clients as well then refused up to 16 lessons.
 Demanding a queue would have cured that, but a network that drops its excess at once would never be found full.

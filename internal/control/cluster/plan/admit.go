@@ -64,7 +64,8 @@ func HasBegun(r room.Room, wall time.Time) bool {
 
 // place finds space for a lesson, and holds it for the write. The owner has the last word, since several nodes may have chosen it at once.
 func (p *Planner) place(now time.Duration, r room.Room, begun, patient bool) (owner string, _ error) {
-	held := p.placer.release(now, r.ID, cost(r))
+	held := p.placer.release(now, r)
+	defer p.placer.noteFrom(r)
 	p.placer.expire(now)
 	candidates := p.candidates(now, r, p.accepts)
 	if len(candidates) == 0 && begun {

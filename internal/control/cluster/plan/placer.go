@@ -90,6 +90,7 @@ type placed struct {
 	relay string
 	cost  int
 	until time.Duration
+	from  room.Tenure
 }
 
 func newPlacer() *placer {
@@ -131,8 +132,8 @@ func (p *placer) choose(now time.Duration, roomID string, cost int, candidates [
 	if best.reached {
 		lag = writeLag
 	}
-	p.hold(roomID, placed{best.name, cost, now + lag})
-	p.lately = append(p.lately, placed{best.name, cost, now + rushOver})
+	p.hold(roomID, placed{relay: best.name, cost: cost, until: now + lag})
+	p.lately = append(p.lately, placed{relay: best.name, cost: cost, until: now + rushOver})
 	return best.name
 }
 
@@ -141,13 +142,21 @@ func (p *placer) hold(roomID string, choice placed) {
 	p.pending[choice.relay] += choice.cost
 }
 
-// release forgets a room's choice, and returns it if it could still stand.
-func (p *placer) release(now time.Duration, roomID string, cost int) placed {
-	choice := p.recent[roomID]
-	if p.reported(roomID); now >= choice.until || choice.cost != cost {
+// release forgets a room's choice, and returns it if it could still stand. It cannot once the room has had another owner.
+func (p *placer) release(now time.Duration, r room.Room) placed {
+	choice := p.recent[r.ID]
+	if p.reported(r.ID); now >= choice.until || choice.cost != cost(r) || choice.from != r.Tenure() {
 		return placed{}
 	}
 	return choice
+}
+
+// noteFrom notes the record for which a room's choice was made.
+func (p *placer) noteFrom(r room.Room) {
+	if choice, ok := p.recent[r.ID]; ok {
+		choice.from = r.Tenure()
+		p.recent[r.ID] = choice
+	}
 }
 
 // swamped tells which relays have had their part of the latest choices.

@@ -107,3 +107,17 @@ func TestAPeersSpaceIsNotGivenTwiceWhileASlowStoreWritesTheFirstChoice(t *testin
 		t.Errorf("got %v, and then %v", first, second)
 	}
 }
+
+func TestARoomThatComesBackIsNotSentAgainByTheChoiceThatSentItAway(t *testing.T) {
+	f := newFixture(2)
+	f.write(running("busy", 8, "n0"))
+	f.write(running("busier", 8, "n0"))
+	f.write(running("busiest", 8, "n0"))
+	r, _ := f.admit(room.Room{ID: "r"})
+	sentTo := r.Owner
+	r.Release()
+	r.Owner = "n0"
+	if r, err := f.admit(r); sentTo != "n1" || err != nil || r.Owner != "n0" {
+		t.Errorf("it went to %q, and then to %q: %v", sentTo, r.Owner, err)
+	}
+}
