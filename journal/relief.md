@@ -26,7 +26,7 @@ That replaced the ban on balancing among full networks, the wait of 10 s before 
 
 ## Results
 
-Six relays on five cores of a busy machine. Each figure is one run, and the load generator fell over 50 ms behind in those of the older build at least.
+Six relays on five cores of a busy machine. Each figure is one run, and the load generator fell over 50 ms behind in those of the older build at least. The rows of `160 rush 130` are from a build before the cure for idle networks.
 
 | Case | | 57ca6be4 | After |
 | --- | --- | --- | --- |
