@@ -51,6 +51,8 @@ that nothing cancels. It is now stopped only by its own `Close`, and the 500 ms 
 
 ## A client of our own
 
+**It was built, and [is kept only as a patch](variants/own-dtls-client.patch).** It gained about 1.3 ms of a join's 18, which is less than runs differ by. That does not pay for 1,000 lines of our own that guard children's lessons, in place of a library that others keep and attack. It also offered fewer ciphers than 0.7, and had not met Safari.
+
 **Problem.** pion's handshake was the largest part of a join: 4.6 ms of 24 for the three, where their public keys need 1.1. It parses and hashes each message several times, and each handshake made three goroutines or more.
 
 | Option | |

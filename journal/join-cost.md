@@ -169,6 +169,8 @@ Six rounds in turn on a busy machine agree: 22.2 to 33.8 ms before, and 23.3 to 
 
 ## The fourth attempt: a handshake of our own
 
+That handshake [was taken out again](dtls.md#a-client-of-our-own). The figures here still have it, unless they say otherwise.
+
 **The aim was 14 ms, and it is missed: a join costs 0.89 of f56a07b1's.** In turn on four cores of a quiet EPYC machine, 400 joins at 40 a second took 17.1, 18.3, 18.0 and 15.7 ms each, against 19.6, 17.9, 19.6 and 20.2.
 
 The tool now also counts sleeps, packets and writes. For this table six builds ran side by side on that machine, four times, each on four cores of its own. They slow each other by a fifth.

@@ -2,13 +2,25 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/pion/dtls/v4"
+	"github.com/pion/dtls/v4/pkg/crypto/elliptic"
 	"github.com/pion/dtls/v4/pkg/protocol"
+	"github.com/pion/dtls/v4/pkg/protocol/alert"
+	"github.com/pion/logging"
+	"github.com/pion/transport/v5/deadline"
 
 	"github.com/brightbay/brightrelay/internal/dataplane/srtp"
 	"github.com/brightbay/brightrelay/internal/platform/stack"
@@ -17,7 +29,7 @@ import (
 const (
 	// HandshakeTimeout is how long a handshake may take.
 	HandshakeTimeout = 15 * time.Second
-	// linger is how long a side that has finished can still repeat itself.
+	// linger is how long the side that spoke last can still repeat itself.
 	linger = 10 * time.Second
 	// At 15% loss these two keep the relay's handshakes under 2 s, where the
 	// usual single copy and doubling one-second timer can take 10 s.
@@ -32,6 +44,8 @@ var ErrFingerprint = errors.New("the DTLS certificate does not match the signall
 
 // ErrMisfit marks a handshake that failed on its terms, and not for loss or because a side gave up.
 var ErrMisfit = errors.New("the peer must be the DTLS server, in version 1.2 or 1.3, with the certificate that it signalled and SRTP's AEAD_AES_128_GCM, unless it has asked for AES-CM")
+
+var errBothClients = errors.New("the peer sent a ClientHello, though the offer has a=setup:active")
 
 // Keys are what a handshake yields, as one side uses it.
 type Keys struct {
@@ -60,7 +74,7 @@ type HandshakeConfig struct {
 	// Peer may be empty on the relay. Any certificate then passes, until Keys.Verify.
 	Peer Fingerprint
 	// Relay is set on the relay, which is the DTLS client: it then owns the
-	// retransmission timer that matters. The Go client is the server.
+	// retransmission timer that matters.
 	Relay   bool
 	Channel bool // asks for the secrets of a control channel
 	// Standby says that nobody waits for it, so the relay sends copies only once it has had to repeat itself.
@@ -73,7 +87,7 @@ type HandshakeConfig struct {
 	Send func(datagram []byte)
 	Done func(Keys, error)
 
-	newest protocol.Version // of the server's DTLS, for tests of the older one
+	newest protocol.Version // of DTLS, for tests of the older one
 }
 
 // Handshake is a running DTLS handshake. It frees itself soon after its end.
@@ -88,14 +102,21 @@ type Handshake struct {
 func StartHandshake(config HandshakeConfig) *Handshake {
 	ctx, cancel := context.WithCancel(context.Background())
 	h := &Handshake{inbound: make(chan []byte, handshakeQueue), cancel: cancel, ctx: ctx}
+	run := &handshakeRun{HandshakeConfig: config, link: link{
+		ctx: ctx, inbound: h.inbound, send: config.Send, copies: 1, workers: config.Workers, readBy: deadline.New(),
+	}}
+	if config.Relay {
+		if run.link.copies = relayCopies; config.Standby {
+			run.link.singleUntil = time.Now().Add(retransmitInterval)
+		}
+		run.link.onHello = func() { run.finish(Keys{}, errBothClients); cancel() }
+	}
+	// The end is reported from outside, so that it does not depend on what a peer has made of pion's state.
+	context.AfterFunc(ctx, func() { run.finish(Keys{}, ctx.Err()) })
 	go func() {
 		stack.Grow()
 		defer cancel()
-		if config.Relay {
-			h.runAsClient(config)
-		} else {
-			h.runAsServer(config)
-		}
+		run.drive(ctx, cancel)
 	}()
 	return h
 }
@@ -125,35 +146,143 @@ func (h *Handshake) Ended() bool { return h.ctx.Err() != nil }
 // peer's first SRTP packet, which shows that it has finished too.
 func (h *Handshake) Close() { h.cancel() }
 
-// The profiles of SRTP, by their numbers in DTLS.
-const profileCM, profileGCM = 1, 7
-
-func (c *HandshakeConfig) profiles() []uint16 {
-	if c.AllowsCM {
-		return []uint16{profileGCM, profileCM}
-	}
-	return []uint16{profileGCM}
+// handshakeRun is the state of a handshake's own goroutines.
+type handshakeRun struct {
+	HandshakeConfig
+	link     link
+	keyLog   keyLog
+	accepted atomic.Pointer[[]byte] // the peer's certificate
+	finished sync.Once
 }
 
-func (c *HandshakeConfig) accept(certificate []byte) error {
-	if len(certificate) == 0 || (c.Peer != "" || !c.Relay) && !c.Peer.matches(certificate) {
+var quietLoggers = &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}
+
+func (r *handshakeRun) profiles() []dtls.SRTPProtectionProfile {
+	if r.AllowsCM {
+		return []dtls.SRTPProtectionProfile{dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AES128_CM_HMAC_SHA1_80}
+	}
+	return []dtls.SRTPProtectionProfile{dtls.SRTP_AEAD_AES_128_GCM}
+}
+
+func (r *handshakeRun) open() (*dtls.Conn, error) {
+	common := []dtls.Option{
+		dtls.WithCertificates(r.Identity.certificate),
+		dtls.WithInsecureSkipVerify(true), // the fingerprint takes the place of a chain
+		dtls.WithVerifyPeerCertificate(r.verify),
+		dtls.WithSRTPProtectionProfiles(r.profiles()...),
+		dtls.WithMinVersion(protocol.Version1_2),
+		dtls.WithMaxVersion(cmp.Or(r.newest, protocol.Version1_3)),
+		// Every WebRTC peer has this curve (RFC 8827, 6.5). pion makes a key for each that is offered, and X25519 costs it four times as much.
+		dtls.WithEllipticCurves(elliptic.P256),
+		dtls.WithFlightInterval(retransmitInterval),
+		dtls.WithDisableRetransmitBackoff(r.Relay),
+		dtls.WithLoggerFactory(quietLoggers),
+	}
+	if r.Channel {
+		common = append(common, channelSuites, dtls.WithKeyLogWriter(&r.keyLog))
+	}
+	var client []dtls.ClientOption
+	// ICE has proved the address, so no cookie is needed.
+	server := []dtls.ServerOption{dtls.WithClientAuth(dtls.RequireAnyClientCert), dtls.WithInsecureSkipVerifyHello(true)}
+	for _, option := range common {
+		client, server = append(client, option), append(server, option)
+	}
+	if r.Relay {
+		return dtls.Client(&r.link, nowhere, client...)
+	}
+	return dtls.Server(&r.link, nowhere, server...)
+}
+
+func (r *handshakeRun) verify(certificates [][]byte, _ [][]*x509.Certificate) error {
+	if len(certificates) == 0 || len(certificates[0]) == 0 || (r.Peer != "" || !r.Relay) && !r.Peer.matches(certificates[0]) {
 		return ErrFingerprint
 	}
+	r.accepted.Store(new(bytes.Clone(certificates[0])))
 	return nil
 }
 
-func (c *HandshakeConfig) fail(err error) { c.Done(Keys{}, fmt.Errorf("DTLS handshake: %w", err)) }
+// drive runs the handshake and its lingering.
+func (r *handshakeRun) drive(ctx context.Context, cancel context.CancelFunc) {
+	giveBack, err := r.Workers.begin(ctx)
+	if err != nil {
+		return
+	}
+	r.link.giveBack.Store(&giveBack)
+	defer r.link.endStep()
+	conn, err := r.open()
+	if err != nil {
+		r.finish(Keys{}, err)
+		return
+	}
+	timeout := time.AfterFunc(HandshakeTimeout, func() {
+		r.finish(Keys{}, context.DeadlineExceeded)
+		cancel()
+	})
+	defer timeout.Stop()
+	defer conn.Close() // the link sends nothing by then
+	defer cancel()
+	if err := conn.HandshakeContext(ctx); err != nil {
+		r.finish(Keys{}, err)
+		return
+	}
+	keys, err := r.keys(conn)
+	if r.finish(keys, err); err != nil {
+		return
+	}
+	timeout.Reset(linger)
+	context.AfterFunc(ctx, func() { stack.Grow(); _ = conn.Close() })
+	// Data is not pion's to deliver, but if nobody read it, it would keep pion's reader and its worker.
+	for discard := make([]byte, 1); ctx.Err() == nil && !errors.Is(err, io.EOF); {
+		_, err = conn.Read(discard)
+	}
+}
 
-// masterKeys exports the SRTP keys as RFC 5764, section 4.2, lays them out.
-func masterKeys(profile uint16, export func(label string, size int) []byte) (client, server srtp.MasterKey) {
+// finish reports the first outcome.
+func (r *handshakeRun) finish(keys Keys, err error) {
+	if err != nil && r.Relay && !gaveUp(err) {
+		err = fmt.Errorf("%w; %w", err, ErrMisfit)
+	}
+	if err != nil {
+		err = fmt.Errorf("DTLS handshake: %w", err)
+	}
+	r.finished.Do(func() { r.Done(keys, err) })
+}
+
+func gaveUp(err error) bool {
+	ends := []error{context.Canceled, context.DeadlineExceeded, net.ErrClosed, io.EOF, dtls.ErrConnClosed}
+	// pion's error for an alert has no type that others can name.
+	return slices.ContainsFunc(ends, func(end error) bool { return errors.Is(err, end) }) || strings.Contains(err.Error(), alert.CloseNotify.String())
+}
+
+// keys exports the SRTP keys as RFC 5764, section 4.2, lays them out.
+func (r *handshakeRun) keys(conn *dtls.Conn) (Keys, error) {
+	if r.accepted.Load() == nil {
+		return Keys{}, ErrFingerprint
+	}
+	profile, _ := conn.SelectedSRTPProtectionProfile()
+	state, ok := conn.ConnectionState()
+	if !ok || !slices.Contains(r.profiles(), profile) {
+		return Keys{}, errors.New("the peer does not support SRTP with AEAD_AES_128_GCM")
+	}
+	var client srtp.MasterKey
 	more := 0
-	if client.CM = profile == profileCM; client.CM {
+	if client.CM = profile == dtls.SRTP_AES128_CM_HMAC_SHA1_80; client.CM {
 		more = len(client.MoreSalt)
 	}
-	material := export("EXTRACTOR-dtls_srtp", 2*(srtp.KeySize+srtp.SaltSize+more))
-	server = client
+	material, err := state.ExportKeyingMaterial("EXTRACTOR-dtls_srtp", nil, 2*(srtp.KeySize+srtp.SaltSize+more))
+	if err != nil {
+		return Keys{}, err
+	}
+	server := client
 	for _, part := range [][]byte{client.Key[:], server.Key[:], client.Salt[:], client.MoreSalt[:more], server.Salt[:], server.MoreSalt[:more]} {
 		material = material[copy(part, material):]
 	}
-	return client, server
+	keys := Keys{Send: server, Receive: client, Traffic: r.keyLog.secrets(r.Relay)}
+	if r.Relay {
+		keys.Send, keys.Receive = client, server
+	}
+	if r.Peer == "" {
+		keys.certificate = *r.accepted.Load()
+	}
+	return keys, nil
 }

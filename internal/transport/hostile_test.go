@@ -210,7 +210,7 @@ func TestAHandshakeThatCanNeverWorkNamesItsCause(t *testing.T) {
 				Send: func(datagram []byte) { inbound <- datagram }, Done: func(keys Keys, err error) { relay.done <- outcome{keys, err} },
 			})
 			defer h.Close()
-			socket := &link{ctx: t.Context(), inbound: inbound, send: func(d []byte) { h.Receive(d) }, workers: NewWorkers(1), readBy: deadline.New()}
+			socket := &link{ctx: t.Context(), inbound: inbound, send: func(d []byte) { h.Receive(d) }, copies: 1, workers: NewWorkers(1), readBy: deadline.New()}
 			shake := func(conn *dtls.Conn, _ error) { _, _ = conn.HandshakeContext(t.Context()), conn.Close() }
 			switch {
 			case test.option == nil:

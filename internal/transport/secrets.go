@@ -15,7 +15,8 @@ type TrafficSecrets struct{ Send, Receive []byte }
 // whoever takes those numbers its own records from here, and no nonce is used twice.
 const ReservedRecords = 4096
 
-// channelSuites has the one suite of DTLS 1.3 that a channel speaks, and those of 1.2, which has no channel.
+// channelSuites has the one suite of DTLS 1.3 that a channel speaks, and that every peer must have.
+// A phone without AES instructions would choose another. The rest let a peer of DTLS 1.2 connect without a channel.
 var channelSuites = dtls.WithCipherSuites(
 	ciphersuite.TLS_AES_128_GCM_SHA256,
 	ciphersuite.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
@@ -38,10 +39,13 @@ func (k *keyLog) Write(line []byte) (int, error) {
 	return len(line), err
 }
 
-// secrets returns the server's view of them, or nil if there are none, as in DTLS 1.2.
-func (k *keyLog) secrets() *TrafficSecrets {
-	if k.client == nil || k.server == nil {
+// secrets returns nil if there are none, as in DTLS 1.2.
+func (k *keyLog) secrets(relay bool) *TrafficSecrets {
+	switch {
+	case k.client == nil || k.server == nil:
 		return nil
+	case relay:
+		return &TrafficSecrets{Send: k.client, Receive: k.server}
 	}
 	return &TrafficSecrets{Send: k.server, Receive: k.client}
 }

@@ -51,7 +51,7 @@ func TestAPeerOfDTLS12ConnectsWithoutAChannel(t *testing.T) {
 func TestHandshakeStopsShortOfTheChannelsRecordNumbers(t *testing.T) {
 	record := append([]byte{0x2f, 0, 0, 0, 17}, make([]byte, 17)...)
 	records := 0
-	l := link{ctx: context.Background(), send: func(datagram []byte) { records += len(datagram) / len(record) }}
+	l := link{ctx: context.Background(), copies: 1, send: func(datagram []byte) { records += len(datagram) / len(record) }}
 	for range ReservedRecords {
 		if _, err := l.WriteTo(bytes.Repeat(record, 2), nil); err != nil {
 			t.Fatal(err)

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
-
-	"github.com/brightbay/brightrelay/internal/transport/dtlsrecord"
 )
 
 // The chunks of RFC 9260, and FORWARD-TSN of RFC 3758.
@@ -44,7 +42,7 @@ const (
 	// maxEcho bounds a cookie and a heartbeat, so that both fit one datagram. Browsers' have under 64 bytes.
 	maxEcho = 512
 	// maxBeforeData is what a packet may hold, and still take the largest frame.
-	maxBeforeData = MaxDatagram - dtlsrecord.Overhead - forwardSize - dataHeaderSize - maxFrame
+	maxBeforeData = MaxDatagram - headerSize - 1 - tagSize - forwardSize - dataHeaderSize - maxFrame
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -2,14 +2,11 @@ package channel
 
 import (
 	"bytes"
-	"crypto/aes"
-	"crypto/cipher"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/transport"
-	"github.com/brightbay/brightrelay/internal/transport/dtlsrecord"
 )
 
 func TestEachRecordHasANumberOfItsOwnAboveTheHandshakes(t *testing.T) {
@@ -79,19 +76,12 @@ func TestNoChangedBitIsAccepted(t *testing.T) {
 }
 
 func TestRecordsMayShareADatagramAndHaveAShortHeader(t *testing.T) {
-	secret := []byte("any secret")
-	from, to := New(transport.TrafficSecrets{Send: secret}, true), New(transport.TrafficSecrets{Receive: secret}, false)
+	from, to := newEnds()
 	first := sealed(from, []byte("long"))
-	header := []byte{0x20 | dtlsrecord.DataEpoch, byte(from.sealer.next)}
+	header := []byte{unified | dataEpoch, byte(from.sealer.next)}
 	padded := append([]byte("short"), byte(dataRecord), 0, 0, 0)
-	key, _ := aes.NewCipher(dtlsrecord.Expand(secret, "key", nil, 16))
-	numberKey, _ := aes.NewCipher(dtlsrecord.Expand(secret, "sn", nil, 16))
-	aead, _ := cipher.NewGCM(key)
-	nonce, mask := dtlsrecord.Expand(secret, "iv", nil, 12), make([]byte, aes.BlockSize)
-	be.PutUint64(nonce[4:], be.Uint64(nonce[4:])^from.sealer.next)
-	second := aead.Seal(bytes.Clone(header), nonce, padded, header)
-	numberKey.Encrypt(mask, second[2:])
-	second[1] ^= mask[0]
+	second := from.sealer.aead.Seal(bytes.Clone(header), from.sealer.nonceFor(from.sealer.next), padded, header)
+	from.sealer.toggleMask(second[1:2], second[2:])
 
 	rest := bytes.Join([][]byte{first, second}, nil)
 	for _, want := range []string{"long", "short"} {
