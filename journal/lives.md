@@ -17,7 +17,7 @@ An application deletes a room, and makes or restores it again under the same ID.
 | A life that ends in doubt leaves remains. | The write that ends it stores its last 400 visits under `remains/`, for three days. Its books are judged against those by the same `AddLate`. |
 | A span leaves a book as billed, as no attendance, or as doubtful. | A doubtful one is logged in full and counted, and enters no bill. |
 
-A life is in doubt if it ends with a client, a former owner, an open visit, or [a visit that has just gone to a page](bugs/ordinary-deletion-raises-doubt.md). So is one that, in its last three days, had a lesson with several owners, lost a former owner between lessons, had a visit whose end nobody saw, or was served while a call was pending.
+A life is in doubt if it ends with a client, a former owner, an open visit, or [a visit that has just gone to a page](bugs/ordinary-deletion-raises-doubt.md). So is one that, in its last three days, had a lesson with several owners, lost a former owner between lessons, had a visit whose end nobody saw, or whose owner had time to bill late.
 
 With no remains, an owner's span is doubtful unless that owner saw a record cover it. It looks at its last record and at the answer to its last write, since a deletion can come before its next note.
 A standby's span is then dropped, since the owner's book answers for the same time.

@@ -1,4 +1,4 @@
-# Seven wrong bills that the model of bills found
+# Rare wrong bills that the model of bills found
 
 **State:** fixed.
 
@@ -13,8 +13,11 @@
 | 40,983 | A lesson's start had the next booking's metadata. | A room kept no earlier metadata while it had neither visits nor clients. A former owner had both. | A former owner counts too. |
 | 51,933 | 5 s in the waiting room were billed. | The room did not name a relay meanwhile, and its book joined what it heard before and after. | A book cuts its spans when it ceases to follow their room. |
 | 52,137 | 4 s as an assistant were billed as a tutor's. | A standby had missed both changes. The bar on its span ended at the member's next visit, which was the assistant's, with no length. | Only a visit in the span's role ends a bar. |
+| 70,325 | 6 s were only doubted. | After a stop of all nodes, the owner held late time back until the others had started. The room was deleted first, and left no remains. | An owner that withholds time marks the life as in doubt. |
+| 71,219 and 71,859 | A new role's visit was announced in one lesson, and billed in the next. | It began just after the last visit of the class had been cut: by a packet that a slow clock dated earlier, or by the millisecond that keeps two visits' starts apart. | No packet in another role ends a visit that has been cut, and a change is dated after any empty visit that it cuts. |
+| 72,994 | An observer was billed for a lesson that ran on another relay. | Two relays held a lesson each, and late time of a watcher counted beside any of the class. | A watcher's span names the lesson that ran at its start, and counts beside no earlier one. |
 
-Seed 2,167 was the model's own fault. It dropped a forgotten lesson some time after the hub would have, and sessions opened in between were lost.
+Seed 71,606 was the judge's fault. It took a wait in a room's next life for a bar on the life before. Seed 2,167 was the model's. It dropped a forgotten lesson some time after the hub would have, and sessions opened in between were lost.
 
 **What was weighed for the first:** cutting the watched time when the owner learns of the move. Its book may be in the store by then, or on the disk of a process that has died.
 
@@ -22,4 +25,4 @@ Seed 2,167 was the model's own fault. It dropped a forgotten lesson some time af
 
 **Cost:** a few bytes in a book during an outage. A visit whose end only an owner with no store saw is marked `estimated` after two moves.
 
-**Tests:** `TestTheSilenceAtAFormerOwnerGivesNoVisitAnExactEnd`, `TestAShortGapCarriesNoLateTimeIntoTheLessonBefore`, `TestAPacketInTheNextRoleLengthensNoVisit`, `TestAVisitInAnotherRoleEndsNoBar` and `TestALessonOfAFormerOwnerAloneKeepsItsBooking` in `internal/store/room`, `TestASpanDoesNotGoOnThroughATimeInWhichItsRelayDidNotFollowTheRoom` in `internal/control/bills`, and `TestAPacketAfterTheBellBridgesNoSilenceBeforeIt` in `internal/control/lesson`.
+**Tests:** `TestTheSilenceAtAFormerOwnerGivesNoVisitAnExactEnd`, `TestAShortGapCarriesNoLateTimeIntoTheLessonBefore`, `TestAPacketInTheNextRoleLengthensNoVisit`, `TestAVisitInAnotherRoleEndsNoBar`, `TestARoomWhoseOwnerWithholdsTimeLeavesRemains`, `TestTwoRolesInOneInstantLeaveNoVisitAfterItsLessonsEnd`, `TestAWatcherIsNotBilledBesideAClassOnAnotherRelay` and `TestALessonOfAFormerOwnerAloneKeepsItsBooking` in `internal/store/room`, `TestASpanDoesNotGoOnThroughATimeInWhichItsRelayDidNotFollowTheRoom` in `internal/control/bills`, and `TestAPacketAfterTheBellBridgesNoSilenceBeforeIt` in `internal/control/lesson`.

@@ -368,7 +368,9 @@ func (k *Keeper) Complete(r room.Room, present room.Presence) room.Presence {
 	for _, e := range k.entries[r.ID] {
 		if e.IsOf(r) {
 			spans, late := r.Unbilled(e.Entry) // a billed one must not join the next
-			spans = slices.DeleteFunc(spans, func(s room.Span) bool { return k.isHeldBack(e) && slices.Contains(late, s) })
+			if k.isHeldBack(e) && len(late) > 0 {
+				spans, present.Withheld = without(spans, late), true
+			}
 			present.Hearing.Merge(room.Hearing{Life: e.Life, Spans: spans, Watched: e.Watched})
 		}
 	}

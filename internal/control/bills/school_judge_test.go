@@ -71,6 +71,9 @@ func (t *truth) hear(p *person, n *node, isLeave bool) {
 		return
 	}
 	heard := packet{member: p.id, at: time.Now(), node: n, role: role, storedRole: roleIn(n.stored(), p.id), life: n.held.life}
+	if heard.life != n.stored().life { // the next room's members are other people
+		heard.storedRole = ""
+	}
 	if t.heard = append(t.heard, heard); isLeave || n != p.at || !n.serves(p.id) && (!n.owns() || n.reachesStore()) {
 		return
 	}

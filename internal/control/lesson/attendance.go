@@ -68,6 +68,9 @@ func (l *Lesson) notePacket(s *Session, ended bool) {
 	if l.owned() && s.channel != nil && l.isIsolated() { // a client that has moved closes its channel
 		span.Served = heard
 	}
+	if member.Role.Watches() {
+		span.Lesson = l.record.Attendance.Started
+	}
 	h.Hear(span)
 }
 

@@ -37,6 +37,8 @@ type Span struct {
 	Cut Millis `json:"cut,omitempty"`
 	// Ended says that they left or ceased to count while they had that connection.
 	Ended bool `json:"ended,omitempty"`
+	// Lesson, for a watcher, is the one that their relay's record had running at From. If an earlier one went on, it did so on another relay.
+	Lesson Millis `json:"lesson,omitempty"`
 	// Epoch is set only in a Watched time in which the owner had no store, so that the room may have moved on.
 	Epoch uint64 `json:"epoch,omitempty"`
 }
@@ -155,6 +157,9 @@ func (s Span) joined(other Span) Span {
 		From: min(s.From, other.From), Until: max(s.Until, other.Until), Listened: max(s.Listened, other.Listened), Served: max(s.Served, other.Served),
 	}
 	for _, each := range [...]Span{s, other} {
+		if each.From == both.From {
+			both.Lesson = max(both.Lesson, each.Lesson)
+		}
 		both.Ended = both.Ended || each.Ended && each.Listened >= both.Until
 		if each.Cut >= both.Until {
 			both.Cut = min(each.Cut, orNever(both.Cut))

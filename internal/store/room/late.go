@@ -121,6 +121,7 @@ func (r Room) lateParts(e Entry, span Span, own, all []Stay) (parts []Span, unde
 	if parts = slices.DeleteFunc(parts, Span.isLeftOver); !r.roleIn(span).Watches() {
 		return parts, undecided
 	}
+	all = slices.DeleteFunc(slices.Clone(all), func(s Stay) bool { return s.Lesson != 0 && s.Lesson < span.Lesson })
 	parts, waits := r.besideClass(parts, e, all)
 	return parts, undecided || waits
 }

@@ -23,7 +23,7 @@ func (r *Room) Observe(p Presence, at time.Time) {
 		stays = r.review(p, at)
 	}
 	stored := copy(a.Stays, stays)
-	r.doubtServed(p.Hearing)
+	r.doubtOwner(p, MillisOf(at))
 	if r.replay(stays[stored:], at); len(a.Stays) > 0 {
 		a.Observed = MillisOf(at)
 	}
@@ -121,11 +121,10 @@ func extend(s Stay, h Hearing, limit, now Millis) (_ Stay, resumed Millis) {
 			continue
 		}
 		otherRole := span.Role.isNot(s.Role) && span.From >= s.Until
-		newRole := otherRole && last.Role == s.Role
-		if otherRole && !newRole && s.Barred != 0 { // it follows the bar, by a clock that is behind
+		if otherRole && s.Barred != 0 { // it follows the bar, by a clock that is behind
 			continue
 		}
-		if span.From > s.due() || newRole {
+		if span.From > s.due() || otherRole && last.Role == s.Role {
 			resumed = span.From
 			break
 		}

@@ -70,6 +70,20 @@ func TestTimeServedWhileACallIsPendingOutlastsTheRoom(t *testing.T) {
 	}
 }
 
+// After a stop of all nodes, the owner holds late time back until the others have started.
+func TestARoomWhoseOwnerWithholdsTimeLeavesRemains(t *testing.T) {
+	for _, withheld := range []bool{false, true} {
+		c := newLesson(Student)
+		c.join("ann/1")
+		c.pass(10)
+		c.finishAll()
+		c.write(func(r *Room) { r.Observe(Presence{Withheld: withheld}, c.now) })
+		if m := c.endLife((*Room).Delete); m != nil != withheld {
+			t.Errorf("withheld %t: it leaves %+v", withheld, m)
+		}
+	}
+}
+
 // Her relay serves her until 60 s, though the room is deleted at 10 s and restored at 14 s.
 func TestTheNextLifesMembersLeaveNoHoleInLateTime(t *testing.T) {
 	c := newClass()

@@ -3,6 +3,8 @@ package room
 // Presence is what a relay knows of a room's clients, beside the record.
 type Presence struct {
 	Epoch uint64
+	// Withheld says that the owner's book has late time that Hearing lacks.
+	Withheld bool
 	// Clients are connected or being admitted. They are sorted.
 	Clients []string
 	// Unlisted are those of them that an owner has let in without the store.

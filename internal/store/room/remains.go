@@ -53,12 +53,13 @@ func (r *Room) trackDoubt(before *Room, lifeEnds bool, now Millis) {
 	}
 }
 
-// doubtServed notes that the owner has served a member after their visit was cut. That time is billed late.
-func (r *Room) doubtServed(h Hearing) {
-	for _, span := range h.Spans {
-		if slices.ContainsFunc(r.Attendance.Stays, func(s Stay) bool { return s.Member == span.Member && s.Cut != 0 && s.Cut < span.Served }) {
-			r.Doubted = max(r.Doubted, span.Served)
-		}
+// doubtOwner notes that the owner has time to bill late: it withholds some, or has served a member after their visit was cut.
+func (r *Room) doubtOwner(p Presence, now Millis) {
+	isPastCut := func(span Span) bool {
+		return slices.ContainsFunc(r.Attendance.Stays, func(s Stay) bool { return s.Member == span.Member && s.Cut != 0 && s.Cut < span.Served })
+	}
+	if p.Withheld || slices.ContainsFunc(p.Hearing.Spans, isPastCut) {
+		r.Doubted = now
 	}
 }
 

@@ -17,7 +17,11 @@ const (
 func (r *Room) Track(before *Room, at time.Time) {
 	now, a := r.trackMetadata(before, MillisOf(at)), &r.Attendance
 	for _, s := range a.Stays { // no stay is cut before another's start, whichever clock dated that
-		if !s.Final && s.From <= MillisOf(at).add(MaxSkew) {
+		switch {
+		case s.From > MillisOf(at).add(MaxSkew):
+		case s.empty() && (s.Final || r.barred(s, at).Barred != 0): // or its member's next would begin after the change: see after
+			now = max(now, s.From+1)
+		case !s.Final:
 			now = max(now, s.From)
 		}
 	}

@@ -142,6 +142,20 @@ func TestAPacketInTheNextRoleLengthensNoVisit(t *testing.T) {
 	c.checkLessons(t)
 }
 
+// Bob gets two roles in one millisecond, and the second change also sends Ann to wait.
+func TestTwoRolesInOneInstantLeaveNoVisitAfterItsLessonsEnd(t *testing.T) {
+	c := newLesson(Student)
+	c.join("ann/1")
+	c.join("bob/1")
+	c.pass(20)
+	c.write(func(r *Room) { r.Members[1].Role = Observer })
+	c.write(func(r *Room) { r.Members[0].Waiting, r.Members[1].Role = true, Student })
+	c.pass(10)
+	if c.finishAll(); strings.Count(c.events(), "ended") != 1 {
+		t.Error(c.events())
+	}
+}
+
 // Ann is an observer for 5 s, with no class. A standby has missed both changes.
 func TestAVisitInAnotherRoleEndsNoBar(t *testing.T) {
 	c := newLesson(Student)
@@ -304,6 +318,19 @@ func TestAWatchersLateTimeIsBilledAsFarAsTheClasssReaches(t *testing.T) {
 		t.Error(c.bills())
 	}
 	c.checkLessons(t)
+}
+
+// Ann is on a relay that is cut off. Bob is on its heir, where a later lesson has had only a failed join.
+func TestAWatcherIsNotBilledBesideAClassOnAnotherRelay(t *testing.T) {
+	c := newLesson(Observer)
+	c.join("ann/1")
+	c.pass(60)
+	c.finishAll()
+	alone := c.spanAs(Observer, "bob", 30, 60)
+	alone.Lesson = alone.From - 1000
+	if c.addLate(alone); c.billed("bob") > 0 {
+		t.Error(c.bills())
+	}
 }
 
 func TestAWatchersLateTimeWaitsForTheClassToBeHeard(t *testing.T) {
