@@ -10,7 +10,7 @@ The first model of bills passed 3,000 seeds, and testers then found wrong bills 
 
 - **The product's own:** the API's handlers, `store.Store` with its backup and restore, `lesson.Lesson`, and `bills.Keeper`.
 - **The model's:** an etcd in memory, the network, the clients, the sending of events, and what package `cluster` does around a join, upkeep and a takeover.
-- **Calls:** all that can change a room or a relay, often two within 3 s. The backend answers bills by deleting or rebooking. A test fails if `openapi.yaml` gains a changing call that the model neither makes nor lists as apart. Eleven are apart, since they concern only archives, holders and links.
+- **Calls:** all that can change a room or a relay, often two within 3 s. The backend answers bills by deleting or rebooking. A test fails if `openapi.yaml` gains a changing call that the model neither makes nor lists as apart. Twelve are apart, since they concern only archives, holders and links.
 - **Faults:** crashes with and without the disk, cuts with and without the class, outages that end at different times, lagging watches, late and repeated mirror calls, clients that reach only a standby, clocks up to 300 ms apart, a rebuild, and the raise from version 3.
 - **The judge** has what a receiver has, and each packet's true life, role and booking. It also checks the lesson that each report's sample and each recorded packet names.
 
@@ -51,8 +51,19 @@ The rule about calls failed no seed of 300 at first. Calls came every 15 s, and 
 - Late time of a restored room continued a restored visit, and billed 1.5 s twice.
 - A change of roles, new hours and a deletion within a second left a lesson with no bill.
 - [A cut-off relay's time is billed in the lesson after an end](bugs/late-time-crosses-an-end.md).
+- [Eleven rarer ones](bugs/rare-seeds-of-bills.md).
 
-It does not yet pass 3,000 new seeds. Seeds 10,000 to 12,999 had 13 failures, of which at least five were the model's own faults. With the cures of the others above, 2 of seeds 20,000 to 20,999 fail, each for a sample that names another lesson than its bill.
+The judge has since lost its exemptions for void visits and for pages that the store never had. It also owes what an owner with no store has served while a call was pending.
+Each range below was played once, after the cures of the one before. So the last shows a rate of under about one in a thousand, and not that none is left.
+
+| Seeds | Wrong |
+| --- | --- |
+| 30,000 to 32,999, before those changes | 2 |
+| 40,000 to 42,999 | 6, of which a cure had caused 5 |
+| 50,000 to 52,999 | 2 |
+| 60,000 to 62,999 | 1 |
+| 70,000 to 72,999 | 5 |
+| 80,000 to 82,999 | 0 |
 
 ## Wrong guesses in the judge
 
