@@ -159,7 +159,7 @@ Each change leaves the exported file the same, byte for byte, in five of the ben
 | The canvas is cleared only when its cells change | 7.0 | 12.8 | 18.9 | 154 |
 | And the encoder's pipe borrows each picture, by `vmsplice` | 6.2 | 6.8 | 15.7 | 143 |
 
-The first gains 2%, which the total's noise hides. A borrowed picture must not change until it has been read. The pipe holds less than one, so it has been when the next is in, and the last is written plainly.
+The first gains 2%, which the total's noise hides. Neither was timed on a quiet machine. A borrowed picture must not change until it has been read. The pipe holds less than one, so it has been when the next is in, and the last is written plainly.
 
 **What stands in the way:** 70% of the CPU is now in x264, the decoders and the scaler. The rest is the decoders' pipes, one read and one copy in the encoder, and 3% for loading ffmpeg at each loss. Only codecs in one process would remove those, and that needs cgo.
 A still screen's decoder also pipes 30 pictures a second. Sending only new ones might save a tenth with cameras and a third without. It needs their times out of ffmpeg 5 to 9, and was not built.
