@@ -63,6 +63,21 @@ The new build is 57ca6be4 with only these changes. They ran in turn on 32 EPYC c
 **On quick disks the store carries no more lessons than before,** within the spread.
 `-bench Zone` with 1,300 joins and 11,000 reads a second ran there under `strace`, for syncs of 3 ms. It failed calls in one old run and two new ones, with a join's p99 at 0.2, 0.3 and 6.4 s against 3.7, 0.3 and 3.0. The members used less CPU in the bad runs, so I suspect the tracer.
 
+A second series had paced rounds and no tracer, on a noisier host, which withheld 9 to 32 CPU-seconds from an old run and 1 to 31 from a new one.
+
+| | 57ca6be4 | New |
+| --- | --- | --- |
+| Whole lessons a second | under 1,371; under 1,371; 1,371 | 1,566; under 1,371; 1,371 |
+| Members' CPU for a lesson at 1,371 a second, ms | 10.5; 9.2; 9.2 | 8.9; 9.2; 9.7 |
+| `-bench Joins`, nine nodes, 1,000 a second. A token and a join: median, ms | 55; 38; 44 | 24; 39; 29 |
+| At p99 | 135; 84; 95 | 65; 92; 63 |
+| A token: median | 14; 10; 11 | 5; 7; 5 |
+| A change of a running lesson: median | 20; 17; 19 | 14; 19; 15 |
+| `-bench Zone`. A read: median | 8.6; 8.6; 11 | 4.5; 4.7; 4.4 |
+| A join's write: p99 | 19; 20; 22 | 27; 22; 21 |
+
+No call of `Zone` failed without the tracer. So reads take half as long, and a join about a third less. The highest rate of joins was not sought.
+
 ## On many machines
 
 Each ran once, on other machines. f4c8ad36 also has changes to the line and to placement, so **these gains are joint.** It has no pacing of rounds.
