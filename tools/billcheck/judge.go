@@ -145,12 +145,13 @@ func describe(p bench.Presence, visits []apiclient.Stay) string {
 		}
 		return fmt.Sprintf("%.1f", t.Sub(p.Dialled).Seconds())
 	}
-	text := fmt.Sprintf("%s %s dialled at %s, in %s, left %s, last packet %s, longest silence %v; billed",
+	text := &strings.Builder{}
+	fmt.Fprintf(text, "%s %s dialled at %s, in %s, left %s, last packet %s, longest silence %v; billed",
 		p.Room, p.Member, p.Dialled.Format(time.TimeOnly), at(p.In), at(p.Left), at(p.Heard), p.Silence)
 	for _, visit := range visits {
-		text += fmt.Sprintf(" %s to %s;", at(visit.From), at(visit.Until))
+		fmt.Fprintf(text, " %s to %s;", at(visit.From), at(visit.Until))
 	}
-	return text
+	return text.String()
 }
 
 func (v *verdict) String() string {
