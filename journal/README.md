@@ -143,6 +143,8 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [What a lesson costs the store in a rush](rush.md)
 - [Taking work off etcd's applying thread](applying-thread.md)
 - [Two limiters for an overloaded store, where there were three](store-limiters.md)
+- [What the store is asked at the peak](what-the-store-is-asked.md)
+- [The read index, by a question between members](read-index.md)
 
 ## Capacity, zones and upgrades
 
@@ -171,6 +173,9 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [One cluster version](cluster-version.md)
 - [Serving from cluster version 3](old-programs.md)
 - [Running a lesson near its lossiest member](near-the-lossiest.md)
+- [A full network gives away its excess](relief.md)
+- [Placement says "here" or "not now", and the line says `full`](here-or-not-now.md)
+- [The peak after 0.7](peak-after-0.7.md)
 
 ## What a stream costs
 
@@ -188,6 +193,8 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [How late a shard's ticks start](shard-lateness.md)
 - [Splitting the media core](media-packages.md)
 - [A cap by quality, hidden tabs, and the bill](quality-cap.md)
+- [Reading the device's queue without Go's scheduler](queue-readings.md)
+- [What a stream on TURN costs](cost-of-turn.md)
 
 ## Around a lesson
 
@@ -219,6 +226,8 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [Receipts for delivered events](receipts.md)
 - [A link's video is a cache](videos-as-a-cache.md)
 - [A visit's lesson, role and booking](visits.md)
+- [How many webhooks are sent at once](webhook-window.md)
+- [The speed of backups, downloads and erasures](commands-speed.md)
 
 ## Testing and measuring
 

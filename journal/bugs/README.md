@@ -188,7 +188,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A node believed one etcd member that ran alone from an old copy](one-endpoint-from-a-snapshot.md)
 - [An idle external etcd that was far away had half of a modest load refused](slow-external-etcd.md)
 - [A read from an external etcd 3.4 showed a removed member](stale-read-from-external-etcd.md)
-- [A node cannot start while an external etcd is at its quota](full-etcd-stops-a-restart.md)
+- [A node served nothing if it started while an external etcd was at its quota](full-etcd-stops-a-restart.md)
 
 ## Failover: detection and standbys
 
@@ -301,6 +301,11 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A relay that had been starved for a moment left its peers no slack for a minute](shunned-standby-leaves-no-slack.md)
 - [Disks that sync in 0.2 s let in six people a second](slow-disks-shut-the-line.md)
 - [A slow store keeps the places of people who have left](slow-store-keeps-places.md)
+- [A relay that returned to a full cluster stayed empty](returned-relay-stays-empty.md)
+- [A relay behind a deep queue lost all of its rooms](queue-passes-for-a-closed-port.md)
+- [Relays with idle networks called them full, and took no lessons](idle-networks-pass-for-full.md)
+- [A rush overfills a network that fills on the way in](rush-fills-the-way-in.md)
+- [New lessons took the space that was kept for a death](waiting-lessons-take-the-slack.md)
 
 ## Joining, reconnecting and changing device
 
@@ -443,17 +448,17 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A pause in speech showed as "reconnecting"](pause-passes-for-a-fault.md)
 - [A gateway that had been paused put a live assistant out for good](abandoned-dial-ousts-an-assistant.md)
 - [An Android app should have crashed whenever its camera went off](android-releases-a-track-before-its-stream.md)
-- [A canvas from Chromium loses its palest and darkest tones](board-loses-light-greys.md)
+- [A canvas from Chromium lost its palest and darkest tones](board-loses-light-greys.md)
 - [A gateway blamed a program for its own slow join](early-sound-is-too-slow.md)
 - [An effect went on sending a track that the page had disabled](effect-ignores-a-disabled-track.md)
 - [Three ordinary habits of a program lost its words or its stay](gateway-refuses-ordinary-programs.md)
-- [An assistant's greeting loses its first words](greeting-loses-its-start.md)
+- [An assistant's greeting lost its first words](greeting-loses-its-start.md)
 - [Firefox repeated the bare picture until an effect first drew](late-effect-sends-a-bare-frame.md)
 - [A student whom the tutor had muted was heard through a shared tab](muted-student-heard-through-a-tab.md)
-- [A browser that has never shown the classroom is heard after a lifted mute](new-browser-undoes-a-lifted-mute.md)
+- [A browser that has never shown the classroom was heard after a lifted mute](new-browser-undoes-a-lifted-mute.md)
 - [A newly loaded classroom was heard after a mute, with no press of Unmute](new-page-undoes-a-lifted-mute.md)
 - [A new token switched a React page's devices on or off](new-token-changes-a-device.md)
-- [In Node.js, a track of someone who has left carries the next person](node-hears-one-child-as-another.md)
+- [In Node.js, a track of someone who has left carried the next person](node-hears-one-child-as-another.md)
 - [A share came back after a wait that its page had missed](share-survives-send-back.md)
 - [A synthesizer that was slow and then fast lost a quarter of its speech](slow-synthesizer-loses-words.md)
 - [A tab's sound was left out before cluster version 4](tab-sound-before-version-4.md)
@@ -480,9 +485,9 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A student's reload moved the rows under People, and the tutor unlocked another child's microphone](people-rows-move.md)
 - [The classroom offered Share and End lesson to someone who waited](classroom-offers-too-much-while-waiting.md)
 - [The example's export for a group showed every child](example-exports-every-child.md)
-- [During a rolling upgrade, the SDK does not load from the cluster's URL](sdk-through-a-balancer.md)
+- [During a rolling upgrade, the SDK did not load from the cluster's URL](sdk-through-a-balancer.md)
 - [A React page received videos that it never showed](videos-never-shown-still-come.md)
-- [After a return to a snapshot that no node notices, an erasure is done beside a full spool](unnoticed-snapshot-forgets-a-spool.md)
+- [After a return to a snapshot that no node notices, an erasure was done beside a full spool](unnoticed-snapshot-forgets-a-spool.md)
 
 ## The Go client
 
@@ -548,7 +553,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [An event named another booking](event-names-another-booking.md)
 - [Heard time left a book with no bill and no word](heard-time-dropped-in-silence.md)
 - [A late heartbeat made a sound store seem to have gone back](heartbeat-goes-back.md)
-- [A join can be announced under the lesson before its own](join-announced-in-the-last-lesson.md)
+- [A join was announced under the lesson before its own](join-announced-in-the-last-lesson.md)
 - [Up to 15 s of late time were lost after a change of hours](late-time-after-new-hours.md)
 - [A restored room's late time continued a restored visit](late-time-continues-a-restored-visit.md)
 - [A cut-off relay's time is billed in the lesson after an end](late-time-crosses-an-end.md)
@@ -572,11 +577,12 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [An ordinary deletion raised `AttendanceInDoubt`](ordinary-deletion-raises-doubt.md)
 - [A pending call dropped 15 s of heard time, and began a lesson](pending-call-drops-heard-time.md)
 - [A copy of a relay's disk confirmed for its original](relay-image-under-the-same-name.md)
-- [The relay passes on the screen's sound of a member whose microphone is locked](relay-passes-a-muted-members-screen-sound.md)
+- [The relay passed on the screen's sound of a member whose microphone is locked](relay-passes-a-muted-members-screen-sound.md)
 - [While a relay runs 0.7, a deletion and a quick restore still bill twice](restore-beside-release-0.7-bills-twice.md)
 - [A salvage lost the end of a sound log](salvage-misreads-its-log.md)
 - [A screen's sound that waited in TURN still left after a lock of the screen](screen-sound-waits-in-turn-past-a-lock.md)
 - [A school that stays tight floods its link when its share lapses](tight-school-floods-itself.md)
+- [Rare wrong bills that the model of bills found](rare-seeds-of-bills.md)
 
 ## Lesson reports
 
@@ -690,7 +696,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A take that lies in two archives is announced for only one](split-take-has-one-event.md)
 - [A recorder filled an archive that erasures did not know of](unlisted-archive-is-recorded-to.md)
 - [A relay that had been cut off had the next lesson recorded as the one before](stale-claim-records-the-next-lesson.md)
-- [A repeat of `recording.ready` can have a later `timestamp`](recording-ready-repeats-with-a-later-time.md)
+- [A repeat of `recording.ready` had a later `timestamp`](recording-ready-repeats-with-a-later-time.md)
 - [Erasures failed after a change of volume, and the advice did not help](former-volume-cannot-be-forgotten.md)
 - [Two miscounts of attendance, seen only in virtual time](two-miscounts-in-virtual-time.md)
 - [`recordings erase --again` deleted what was recorded after an erasure](again-after-a-move.md)
@@ -729,12 +735,12 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A change of role lost a message when the relay died](role-change-loses-message.md)
 - [A message that waited in its sender's link reached someone who came later](stalled-message-reaches-latecomer.md)
 - [A video had other colours than its lesson](video-has-other-colours.md)
-- [A clone of a volume cannot be told from the volume](clone-passes-for-its-disk.md)
+- [A clone of a volume could not be told from the volume](clone-passes-for-its-disk.md)
 - [An erasure was done while a stray draft had the child](draft-outlasts-its-erasure.md)
 - [An erasure was done while Object Lock kept a report's part that had come late](locked-part-after-the-archives-word.md)
 - [The `backup --from-disk` of 0.6 drops erasures, and exits 0](older-salvage-drops-erasures.md)
-- [The version is raised beside a paused recorder of 0.6](raise-beside-a-paused-recorder.md)
-- [A rollback to 0.7 after two crashes loses the running lessons' reports](rollback-loses-a-draft.md)
+- [The version was raised beside a paused recorder of 0.6](raise-beside-a-paused-recorder.md)
+- [A rollback to 0.7 after two crashes lost the running lessons' reports](rollback-loses-a-draft.md)
 
 ## Security, and clients that misbehave
 
