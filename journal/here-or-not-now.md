@@ -59,6 +59,15 @@ A relay whose pacers have had a queue for a second now says so. While a peer is 
 
 Each ran once, and in the second case the generator fell 70 to 200 ms behind. The skipped handshakes were not measured apart.
 
+The door takes a deposit for each dial's session, and gave it back at a prompt refusal. With a wait of 9 s, a full relay's door all but stopped. So a jammed relay with no space lets newcomers past it too, and time at the door counts as waiting.
+
+| `on-the-hour`, on a crowded machine | 57ca6be4 | The wait alone | With both |
+| --- | --- | --- | --- |
+| Of 1,000, those with no answer in 15 s | 0, 440, 554 | 634, 790 | 0, 12, 18, 138 |
+| Late frames in the running lessons | 0.1, 3.4, 20% | 14, 3.7% | 7.2, 1.2, 5.3, 10% |
+
+The runs differ too much to say whether running lessons pay for it. They may: one who gets space after waiting has not been paced by the door.
+
 ## Results
 
 Each ran once, on six cores of a busy machine.
@@ -84,5 +93,5 @@ No lesson was refused in part, and no frame was late in those three. With three 
 ## What is left
 
 - A client cannot tell a busy relay from loss, so a WebSocket that takes over 100 ms to open still costs up to six tickets.
-- Time at the door does not count towards the 9 s, so an answer can take longer while every relay is jammed.
+- On one jammed core with a thousand newcomers, refusals still take up to 15 s. The wait to be accepted does not count towards the 9 s, and a lesson has 2 s more after the door.
 - A lesson that runs on a jammed relay stays there, and its later members wait for TLS behind that relay's newcomers.

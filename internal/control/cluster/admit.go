@@ -46,6 +46,7 @@ func (c *Cluster) admit(ctx context.Context, j *joiner) (room.Room, protocol.Rou
 	if !c.hasJoined() {
 		return room.Room{}, protocol.Route{}, errStarting
 	}
+	j.atDoor = line.SinceArrival(ctx)
 	if c.guessRoutes(ctx, []*joiner{j}) {
 		return room.Room{}, j.guess, errGuessed
 	}

@@ -128,3 +128,22 @@ func TestARefusalHoldsForARoommateWhoWaitedLong(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeAtTheDoorCountsAsAWaitForSpace(t *testing.T) {
+	members := storetest.NewCluster(t, 1)
+	ann, c := annIn(upsert(t, members.Client(), addAnn)), crowdedNode(t, "n3", members)
+	ann.atDoor = time.Minute
+	waited := make(chan time.Duration, 1)
+	c.line = line.New(func(parties []*line.Party[*joiner]) line.Outcome {
+		if parties[0].Reads {
+			return c.admitParties(parties)
+		}
+		waited <- parties[0].Waited
+		return line.Failed
+	})
+	go func() { _, _ = c.wait(t.Context(), ann, line.Unread) }()
+	go every(t.Context(), time.Millisecond, func(context.Context) { c.line.Review(func(line.Memory) bool { return true }) })
+	if got := <-waited; got < plan.SpaceWithin-leastWait || got >= time.Minute {
+		t.Errorf("it has waited %v", got)
+	}
+}

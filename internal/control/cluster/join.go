@@ -22,12 +22,17 @@ import (
 // In a crowd it then rests for longer, and waits on.
 const mostFailures, restAfterFailure, restInCrowd = 4, 100 * time.Millisecond, time.Second
 
+// leastWait for space is left to a lesson, however long it has stood at the door.
+const leastWait = 2 * time.Second
+
 // joiner is a client that asks to be let into a room.
 type joiner struct {
 	claims token.Claims
 	client string
 	seen   protocol.Seen
 	cameAt time.Time
+	// atDoor is how long it had waited for a processor by then.
+	atDoor time.Duration
 	// resumes says that it has a session here already.
 	resumes bool
 	// orphan, unless empty, is the room as it was when all of its relays were found dead.
@@ -158,6 +163,9 @@ func (c *Cluster) settle(party *line.Party[*joiner], result store.Result) (unpla
 		if party.Record = result.Room; rank == line.Unplaced && result.Room.Owner == c.name && result.Room.Revision != 0 {
 			c.apply(result.Room) // it can be passed on only once the planner has had it for a while
 		}
+		if rank == line.Unplaced { // the door said "not now" too, but a lesson still gets a moment for space to show
+			party.Waited = max(party.Waited, min(party.Dials[0].atDoor, plan.SpaceWithin-leastWait))
+		}
 		party.Next(rank)
 		return rank == line.Unplaced
 	case store.IsPassing(err):
@@ -237,7 +245,7 @@ func (c *Cluster) join(whole *line.Party[*joiner], r *room.Room) error {
 	if r.Owner == c.name && !slices.ContainsFunc(party, needsWrite) {
 		return nil
 	}
-	if len(r.Clients) == 0 && plan.WasRefused(*r, c.config.Clock.Now(), time.Since(party[0].cameAt)) {
+	if len(r.Clients) == 0 && plan.WasRefused(*r, c.config.Clock.Now(), party[0].atDoor+time.Since(party[0].cameAt)) {
 		return plan.ErrFull
 	}
 	if whole.Reads && (r.Owner == "" || r.Owner == c.name) {

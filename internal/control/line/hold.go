@@ -38,3 +38,18 @@ func Hold(client context.Context, tell func() bool) (_ context.Context, stop fun
 		giveUp.Stop()
 	}
 }
+
+type arrival struct{}
+
+// Arrive notes in a dial's context that it has just reached the node.
+func Arrive(ctx context.Context) context.Context {
+	return context.WithValue(ctx, arrival{}, time.Now())
+}
+
+// SinceArrival is zero if the context has no such note.
+func SinceArrival(ctx context.Context) time.Duration {
+	if at, ok := ctx.Value(arrival{}).(time.Time); ok {
+		return time.Since(at)
+	}
+	return 0
+}

@@ -62,7 +62,7 @@ func (h *Hub) Serve(ctx context.Context, dial Dial) (accepted bool) {
 	if isRefused {
 		return h.accept(c, dial.Refusal)
 	}
-	c.channel.Claims = known
+	c.channel.Claims, c.present = known, line.Arrive(c.present)
 	c.beginReading() // to see if it goes
 	_, stop := line.Hold(c.present, c.tellQueued)
 	var passed bool

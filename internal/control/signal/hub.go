@@ -68,7 +68,7 @@ type Directory interface {
 	Readmit(ctx context.Context, claims token.Claims, client string, seen protocol.Seen) (room.Room, protocol.Route, error)
 	// Holds reports whether a dial does better to wait here than to try another node.
 	Holds(roomID string, join protocol.Join) bool
-	// SendsOn reports whether a newcomer to a room will most likely be sent to another relay, because this one is short of time.
+	// SendsOn reports whether a newcomer to a room will most likely get no session here for now, and so need not wait until there is time to open one.
 	SendsOn(roomID string) bool
 	// Locate guesses where a room's lesson is running, if that is on another relay and the token is valid there. It changes nothing.
 	Locate(ctx context.Context, claims token.Claims, client string) protocol.Route

@@ -123,9 +123,10 @@ func (p *Planner) hasCalmer(than candidate, among []candidate, cost int) bool {
 	})
 }
 
-// SendsOn reports whether a new lesson would go to a peer because this relay is jammed.
+// SendsOn reports whether this relay is jammed, and would not take a new lesson now: it has no space, or a peer has more time.
 func (p *Planner) SendsOn(now time.Duration) bool {
-	return p.health.Jammed && p.hasCalmer(candidate{}, p.candidates(now, room.Room{}, p.accepts), cost(room.Room{}))
+	pair, own := room.Room{}, p.Report(now)
+	return own.Jammed && (own.Reserved+cost(pair) > own.Limit || !p.takesNow() || p.hasCalmer(candidate{}, p.candidates(now, pair, p.accepts), cost(pair)))
 }
 
 // candidates lists the relays in view that pass a test, this one first.

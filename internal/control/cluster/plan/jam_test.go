@@ -29,4 +29,8 @@ func TestAJammedRelayKeepsAndGetsNoNewLessonWhileAnotherHasSpace(t *testing.T) {
 	expect(sent.ID, "n2", true, sent)
 	f.report("n2", func(r *detect.Report) { r.Jammed = true })
 	expect("when all are jammed", "n0", false, room.Room{})
+	f.health.Capacity = 0
+	if f.run(time.Second); !f.SendsOn(f.now) {
+		t.Error("with no space, it keeps newcomers at its door, where their wait has no bound")
+	}
 }
