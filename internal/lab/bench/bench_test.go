@@ -303,7 +303,7 @@ func TestLessonsPastTheCapacityAreRefusedWholeAndCountInNothingElse(t *testing.T
 	result := play(t, parse(t, thinMedia+`
 name: full
 warmup: 0s
-duration: 4s
+duration: 13s
 rooms:
   - {name: running, count: 2, people: [{count: 2, link: clean}]}
   - {name: surplus, count: 3, start: 0s, people: [{count: 3, link: clean}]}
