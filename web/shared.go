@@ -38,7 +38,7 @@ const (
 
 // Shared is Handler, with the files of other nodes for as long as sources names any. It has its own for a file that they do not give.
 func Shared(sources func(context.Context) []string, client *http.Client) http.Handler {
-	own, b := Handler(), &borrower{sources: sources, client: client, silent: map[string]time.Time{}}
+	own, b := Handler(), &borrower{sources: sources, client: client}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodGet && r.Header.Get(borrowedHeader) == "" && isFile(r.URL.Path) {
 			if f := b.borrow(context.WithoutCancel(r.Context()), r.URL.Path); f != nil {
@@ -69,32 +69,47 @@ type borrower struct {
 	mu    sync.Mutex
 	since time.Time
 	urls  func() []string
-	// silent has when a source last failed, so that a page does not wait for it with each module.
-	silent map[string]time.Time
+	// silent has the URLs that no request waits for, until they answer a probe.
+	silent sync.Map
 }
 
-func (b *borrower) borrow(ctx context.Context, name string) *borrowed {
-	const shunFor = 10 * time.Second
+func (b *borrower) current(ctx context.Context) []string {
 	b.mu.Lock()
 	if time.Since(b.since) > borrowFor {
 		b.since, b.urls = time.Now(), sync.OnceValue(func() []string { return b.sources(ctx) })
 	}
-	sources := b.urls
+	urls := b.urls
 	b.mu.Unlock()
-	urls := slices.Clone(sources())
-	b.mu.Lock()
-	urls = slices.DeleteFunc(urls, func(url string) bool { return time.Since(b.silent[url]) < shunFor })
-	b.mu.Unlock()
-	for _, url := range urls[:min(len(urls), 2)] {
-		f, err := b.fetch(ctx, url, name)
-		if err == nil {
-			return f
+	return urls()
+}
+
+// borrow tries two sources at most. If both fail, a firewall may hide them all, so the rest must answer a probe too.
+func (b *borrower) borrow(ctx context.Context, name string) *borrowed {
+	const mostTries = 2
+	tries := 0
+	for _, url := range b.current(ctx) {
+		if _, isSilent := b.silent.Load(url); isSilent {
+			continue
 		}
-		b.mu.Lock()
-		b.silent[url] = time.Now()
-		b.mu.Unlock()
+		if tries++; tries <= mostTries {
+			if f, err := b.fetch(ctx, url, name); err == nil {
+				return f
+			}
+		}
+		if _, isProbed := b.silent.LoadOrStore(url, true); !isProbed {
+			go b.probe(ctx, url)
+		}
 	}
 	return nil
+}
+
+func (b *borrower) probe(ctx context.Context, url string) {
+	defer b.silent.Delete(url)
+	for ; slices.Contains(b.current(ctx), url); time.Sleep(borrowFor) {
+		if _, err := b.fetch(ctx, url, "/"); err == nil {
+			return
+		}
+	}
 }
 
 // fetch returns nothing for a file that the node lacks.

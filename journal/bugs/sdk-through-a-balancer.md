@@ -14,6 +14,6 @@
 | A version in each module's path | A node of the other release does not have it. |
 | Redirect `index.js` to the node's own URL | A page's content policy may allow only the cluster's. |
 
-**Cost:** until the last node is upgraded, pages get the earlier SDK, and each module takes one more hop. A page that loads just as that node stops can still fail, and a reload mends it. A node that cannot reach the others' URLs, or does not trust their certificates, serves its own files as before.
+**Cost:** until the last node is upgraded, pages get the earlier SDK, and each module takes one more hop. A page that loads just as that node stops can still fail, and a reload mends it. A node that cannot reach the others' URLs, or does not trust their certificates, serves its own files as before, [after one wait](page-waits-for-unreachable-nodes.md).
 
 **Test:** `TestInAnUpgradeANodeServesTheFilesOfTheOtherRelease` and `TestAllNodesServeThePagesOfOneLivingRelease`.
