@@ -31,7 +31,7 @@ A restore cannot know the disks that came after its backup. Markers in the archi
 | Add one each time | Two running twins would count in step. The count is therefore the time, and at least one more. |
 | **The ID stays, and a disk that is behind takes another** | Chosen. |
 
-The count goes in a call's query, since a node of 0.7 refuses an unknown field. Such a node drops it from the record, which hides a clone until the next raise, and accuses no disk.
+The count goes in a call's header, since a node of 0.7 refuses an unknown field, [and an unknown query too](bugs/recorder-refused-by-earlier-nodes.md). Such a node drops it from the record, which hides a clone until the next raise, and accuses no disk.
 
 ### Markers of spools
 
@@ -41,7 +41,7 @@ If [every node's disk goes back with the store](bugs/unnoticed-snapshot-forgets-
 | --- | --- |
 | `unknown-holders` whenever a node starts alone on a new disk | By reasoning: it misses disks that went back, and stops all erasures after each restart of nodes that have no disk. |
 | One count of all listings, in the store and in the archive | By reasoning: a recorder that starts after the return overtakes it. |
-| **A marker for each spool, and a note in the store of each that was forgotten** | Chosen. The operator's `holders forget` reaches no archive, so the note tells a spent marker from a lost spool. Any recorder removes that marker within a minute, since a rebuild loses the note. |
+| **A marker for each spool, and a note in the store of each that it has listed** | Chosen. The operator's `holders forget` reaches no archive, so the note tells a spent marker from a lost spool. Any recorder removes that marker within a minute, since a rebuild loses the note. |
 
 ## Jobs
 

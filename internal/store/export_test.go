@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/brightbay/brightrelay/internal/store/layout"
 	"github.com/brightbay/brightrelay/internal/store/room"
@@ -79,4 +80,13 @@ func (s *Store) ReadsUnderWay() (calls, waiting int) {
 		waiting = len(s.reads.next.rooms)
 	}
 	return s.reads.underWay, waiting
+}
+
+// DropHolder forgets one as release 0.7 does.
+func (s *Store) DropHolder(ctx context.Context, id string) error {
+	key := layout.Holders + id
+	_, err := s.swap(ctx, []string{key}, func([]*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+		return []*pb.RequestOp{deleteOp(key), fenceOp(key)}, nil
+	})
+	return err
 }

@@ -87,7 +87,7 @@ func (s *Store) register(ctx context.Context, h room.Holder, limit room.JobNumbe
 			next = h.With(stored.Progress()).SetBack(limit)
 			next.Generation = max(h.Generation, stored.Generation)
 		}
-		return []*pb.RequestOp{jsonOp(layout.Holders+h.ID, next)}, nil
+		return listOps(next), nil
 	})
 	return err
 }
@@ -148,15 +148,24 @@ func (s *Store) ForgetDisk(ctx context.Context, id, heir string, generation room
 		}
 		writes := []*pb.RequestOp{deleteOp(key), fenceOp(key)}
 		if gone.Kind == room.RecorderSpool { // a node of release 0.7 may have dropped its generation
-			writes = append(writes, jsonOp(layout.Forgotten+id, forgotten{max(gone.Generation, room.MillisOf(time.Now()))}))
+			writes = append(writes, jsonOp(layout.Spools+id, lastListed{max(gone.Generation, room.MillisOf(time.Now()))}))
 		}
 		return writes, err
 	})
 	return err
 }
 
-type forgotten struct {
+type lastListed struct {
 	Generation room.Millis `json:"generation"`
+}
+
+// listOps notes a spool at once, since a node of release 0.7 forgets one without a trace.
+func listOps(h room.Holder) []*pb.RequestOp {
+	writes := []*pb.RequestOp{jsonOp(layout.Holders+h.ID, h)}
+	if h.Kind == room.RecorderSpool && h.Generation != 0 {
+		writes = append(writes, jsonOp(layout.Spools+h.ID, lastListed{h.Generation}))
+	}
+	return writes
 }
 
 // RecallSpools lists each spool that the store has neither listed nor forgotten since its marker was written, and returns the markers of the forgotten.
@@ -168,12 +177,12 @@ func (s *Store) RecallSpools(ctx context.Context, markers []room.SpoolMarker) (s
 			continue
 		}
 		var isSpent bool
-		_, err = s.swap(ctx, []string{layout.Holders + m.ID, layout.Forgotten + m.ID}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
-			isSpent = current[0] == nil && decodeOrZero[forgotten](current[1], s.noteUnreadable).Generation >= m.Generation
+		_, err = s.swap(ctx, []string{layout.Holders + m.ID, layout.Spools + m.ID}, func(current []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
+			isSpent = current[0] == nil && decodeOrZero[lastListed](current[1], s.noteUnreadable).Generation >= m.Generation
 			if current[0] != nil || isSpent {
 				return nil, nil
 			}
-			return []*pb.RequestOp{jsonOp(layout.Holders+m.ID, m.Holder())}, nil
+			return listOps(m.Holder()), nil
 		})
 		if err == nil && isSpent {
 			spent = append(spent, m)

@@ -237,3 +237,15 @@ func TestOnlyASpoolThatTheStoreHasNoRecordOfIsRecalled(t *testing.T) {
 		t.Errorf("once forgotten, it gives %v, %v", spent, err)
 	}
 }
+
+func TestASpoolThatTheReleaseBeforeHasForgottenIsNotRecalled(t *testing.T) {
+	t.Parallel()
+	s, ctx := newErasing(t), t.Context()
+	_, err := s.Work(ctx, room.Holder{ID: "listed", Kind: room.RecorderSpool, Place: "/a", Generation: 7})
+	markers := []room.SpoolMarker{{ID: "listed", Generation: 7}, {ID: "recalled", Generation: 7}}
+	_, failed := s.RecallSpools(ctx, markers)
+	must(t, errors.Join(err, failed, s.DropHolder(ctx, "listed"), s.DropHolder(ctx, "recalled")))
+	if spent, err := s.RecallSpools(ctx, markers); err != nil || !slices.Equal(spent, markers) {
+		t.Errorf("%v are spent: %v", spent, err)
+	}
+}

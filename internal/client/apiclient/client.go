@@ -107,6 +107,9 @@ func (c *Client) try(ctx context.Context, method, node, path string, body, answe
 	req.Header.Set("Content-Type", "application/json")
 	req.Header.Set(VersionHeader, strconv.Itoa(int(compat.Newest)))
 	req.Header.Set("User-Agent", UserAgent) // with Go's own, a node takes an empty name for one that was left out
+	if generation, has := ctx.Value(generationKey{}).(string); has {
+		req.Header.Set(GenerationHeader, generation)
+	}
 	var reading timeReading
 	if method != http.MethodGet {
 		if reading, err = c.setDeadline(ctx, node, req.Header); err != nil {

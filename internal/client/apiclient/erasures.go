@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -94,17 +95,25 @@ func (c *Client) ForgetHolder(ctx context.Context, id, heir string) error {
 
 // ForgetOriginal is ForgetHolder by a spool that may be only a copy. That is refused with CodeRelayAlive if the original may have other files.
 func (c *Client) ForgetOriginal(ctx context.Context, id, heir string, kind room.Copy, generation room.Millis) error {
-	query := url.Values{"heir": {heir}, "generation": {fmt.Sprint(int64(generation))}}
+	query := url.Values{"heir": {heir}}
 	if kind != room.OwnFolder {
 		query.Set("copy", string(kind))
 	}
-	return c.do(ctx, http.MethodDelete, holderPath(id)+"?"+query.Encode(), nil, nil)
+	return c.do(withGeneration(ctx, generation), http.MethodDelete, holderPath(id)+"?"+query.Encode(), nil, nil)
 }
 
 // Work registers a holder, and returns what it has yet to apply.
 func (c *Client) Work(ctx context.Context, h room.Holder) (room.Work, error) {
-	// A node of release 0.7 would refuse the generation in the body.
-	return request[room.Work](ctx, c, http.MethodPut, fmt.Sprint(holderPath(h.ID), "?generation=", int64(h.Generation)), h.Plain())
+	return request[room.Work](withGeneration(ctx, h.Generation), c, http.MethodPut, holderPath(h.ID), h.Plain())
+}
+
+// GenerationHeader has a disk's. A node of release 0.7 would refuse it in the body or the query.
+const GenerationHeader = "Brightrelay-Generation"
+
+type generationKey struct{}
+
+func withGeneration(ctx context.Context, generation room.Millis) context.Context {
+	return context.WithValue(ctx, generationKey{}, strconv.FormatInt(int64(generation), 10))
 }
 
 // SpoolMarkers are some of an archive's.

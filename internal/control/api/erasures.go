@@ -245,9 +245,9 @@ func (s *server) forgetHolder(r *http.Request) (any, error) {
 var errOnlyACopy = &Error{Code: apiclient.CodeRelayAlive, Message: "that spool is in use, or has files that its copy may lack"}
 
 func generationOf(r *http.Request) (room.Millis, error) {
-	generation, err := strconv.ParseInt(cmp.Or(r.URL.Query().Get("generation"), "0"), 10, 64)
+	generation, err := strconv.ParseInt(cmp.Or(r.Header.Get(apiclient.GenerationHeader), "0"), 10, 64)
 	if err != nil || generation < 0 {
-		return 0, invalid("generation", "must be a whole number")
+		return 0, invalid(apiclient.GenerationHeader, "must be a whole number")
 	}
 	return room.Millis(generation), nil
 }

@@ -172,6 +172,16 @@ func TestACopyOfASpoolForgetsNoOriginalThatRunsOrHasFiles(t *testing.T) {
 	}
 }
 
+func TestACallCarriesItsDisksGeneration(t *testing.T) {
+	r, ctx := newNewestRig(t), t.Context()
+	disk := room.Holder{ID: "spool", Kind: room.RecorderSpool, Place: "/a", Generation: 7}
+	if work, err := r.Work(ctx, disk); err != nil || work.Generation != 7 {
+		t.Errorf("got %+v, %v", work, err)
+	}
+	wantCode(t, "a clone's leave", r.ForgetOriginal(ctx, disk.ID, "", room.OwnFolder, 6), apiclient.CodeRelayAlive)
+	must(t, r.ForgetOriginal(ctx, disk.ID, "", room.OwnFolder, 7))
+}
+
 func TestALessonsErasureHasTheTimeSinceTheLessonBefore(t *testing.T) {
 	r, ctx, now := newNewestRig(t), t.Context(), room.MillisOf(time.Now())
 	s := r.stores.Stores[0]

@@ -238,14 +238,14 @@ paths:
       parameters:
         - {name: heir, in: query, schema: {type: string}, description: "For `brightrelay record`, the spool that has taken its files."}
         - {name: copy, in: query, schema: {type: string, enum: [moved, empty]}, description: "For `brightrelay record`, if the heir may have only a copy. The answer is `relay_alive` if the original may have other files."}
-        - {name: generation, in: query, schema: {type: integer, minimum: 0}, description: "For `brightrelay record`, how far its disk has counted. A disk that is behind the holder's record is a copy, and changes nothing."}
+        - {name: Brightrelay-Generation, in: header, schema: {type: integer, minimum: 0}, description: "For `brightrelay record`, how far its disk has counted. A disk that is behind the holder's record is a copy, and changes nothing."}
       responses:
         "204": {description: No erasure waits for it. The archive applies again those that did.}
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: holdersWork
       summary: For `brightrelay record`, register a holder and read its pending erasures
-      parameters: [{name: generation, in: query, schema: {type: integer, minimum: 0}, description: "For `brightrelay record`, how far its disk has counted. A disk that is behind the holder's record is a copy, and changes nothing."}]
+      parameters: [{name: Brightrelay-Generation, in: header, schema: {type: integer, minimum: 0}, description: "For `brightrelay record`, how far its disk has counted. A disk that is behind the holder's record is a copy, and changes nothing."}]
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Holder"}}}
       responses:

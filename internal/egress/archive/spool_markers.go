@@ -35,8 +35,8 @@ func spoolMarkers(ctx context.Context, place Archive) (markers []room.SpoolMarke
 	return markers, err
 }
 
-// MarkSpool leaves one marker of a spool that is listed, unless there is one since some generation. With no generation it leaves none.
-func MarkSpool(ctx context.Context, a Archive, own room.SpoolMarker, since room.Millis) error {
+// MarkSpool leaves one marker of a spool that is listed, unless it has one that is no older. With no generation it leaves none.
+func MarkSpool(ctx context.Context, a Archive, own room.SpoolMarker) error {
 	place, err := Locate(ctx, a)
 	if err != nil {
 		return err
@@ -44,7 +44,7 @@ func MarkSpool(ctx context.Context, a Archive, own room.SpoolMarker, since room.
 	markers, err := spoolMarkers(ctx, place.Archive)
 	markers = slices.DeleteFunc(markers, func(m room.SpoolMarker) bool { return m.ID != own.ID })
 	if err == nil && own.Generation != 0 {
-		if slices.ContainsFunc(markers, func(m room.SpoolMarker) bool { return m.Generation >= since }) {
+		if slices.ContainsFunc(markers, func(m room.SpoolMarker) bool { return m.Generation >= own.Generation }) {
 			return nil
 		}
 		err = Ensure(ctx, place.Archive, markerName(place.Archive, own), nil)

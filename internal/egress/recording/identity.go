@@ -14,7 +14,7 @@ import (
 type identity struct {
 	name, holder string
 	generation   *archive.Generation
-	// listedAs is the generation with which this process first listed the spool, or zero.
+	// listedAs is the first generation of this process that the store has noted, or zero. A node of release 0.7 notes none.
 	listedAs atomic.Int64
 	markedAt time.Time // for markSpool alone
 }
@@ -37,9 +37,7 @@ func (s *Service) register(ctx context.Context) (h archive.Holding, work room.Wo
 	} else if work, err = h.Advance(ctx, s.noteGeneration); unlessOlder(err) == nil {
 		s.saidSpooled.Store(h.Holder.Spooled)
 		s.enlisted.Store(true)
-		if err == nil {
-			self.listedAs.CompareAndSwap(0, int64(self.generation.Count()))
-		}
+		self.listedAs.CompareAndSwap(0, int64(work.Generation))
 	}
 	if !errors.Is(err, room.ErrClone) {
 		return h, work, err
@@ -68,7 +66,7 @@ func (s *Service) markSpool(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, callWithin)
 	defer cancel()
-	err := archive.MarkSpool(ctx, s.Archive, room.SpoolMarker{ID: self.holder, Generation: self.generation.Count()}, since)
+	err := archive.MarkSpool(ctx, s.Archive, room.SpoolMarker{ID: self.holder, Generation: since})
 	if err == nil {
 		self.markedAt = time.Now()
 	}
@@ -95,6 +93,6 @@ func (s *Service) recallSpools(ctx context.Context) error {
 func (s *Service) leaveHolders(ctx context.Context) {
 	self := s.self.Load()
 	if isGone, _ := s.forget(ctx, archive.Former{ID: self.holder, Generation: self.generation.Count()}, ""); isGone {
-		_ = archive.MarkSpool(ctx, s.Archive, room.SpoolMarker{ID: self.holder}, 0) // or else the next erasure does
+		_ = archive.MarkSpool(ctx, s.Archive, room.SpoolMarker{ID: self.holder}) // or else the next erasure does
 	}
 }

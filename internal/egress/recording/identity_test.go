@@ -127,3 +127,34 @@ func TestAStoreThatIsNewToTheArchiveDoesNotWaitForAForgottenSpool(t *testing.T) 
 		w.wantWaiting(w.erase(room.Job{}), time.Minute)
 	})
 }
+
+// Such a node would forget the spool without a trace, and its marker would list it again after the upgrade.
+func TestASpoolLeavesNoMarkerUntilTheStoreHasNotedIt(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		markers := func() int { return len(must(w.archive.Files(t.Context(), "reports/archive/spools/"))) }
+		w.oldNodes = true
+		w.start(t.TempDir(), sound)
+		if time.Sleep(time.Minute); markers() != 0 {
+			t.Error("it has a marker beside nodes of 0.7")
+		}
+		w.locked(func() { w.oldNodes = false })
+		must(w.registry.RaiseCounter(t.Context(), room.JobCounter{Last: room.JobNumber(time.Now().UnixMilli())})) // as a node does at its start
+		if time.Sleep(5 * time.Second); markers() != 1 {
+			t.Errorf("after the upgrade it has %d markers", markers())
+		}
+	})
+}
+
+func TestARecorderWorksBesideNodesOfTheReleaseBefore(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.oldNodes = true
+		m := w.start(t.TempDir(), sound)
+		if w.lesson(10 * time.Second); len(w.naming("ann/", m.spools)) == 0 {
+			t.Error("nothing is recorded")
+		}
+		w.wantWaiting(w.erase(room.Job{}), time.Minute)
+		if m.stop(); slices.ContainsFunc(w.registry.Holders(), func(h room.Holder) bool { return h.Kind == room.RecorderSpool }) {
+			t.Errorf("after its stop the holders are %v", w.registry.Holders())
+		}
+	})
+}

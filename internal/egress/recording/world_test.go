@@ -52,6 +52,7 @@ type world struct {
 	named     room.ArchiveName // for recordings
 	behind    time.Duration    // the cluster's clock, of the recorders'
 	noTakes   bool             // as before cluster version 3
+	oldNodes  bool             // of release 0.7, which know no generation and refuse an unknown query
 	running   int64
 	started   int64 // unless zero, all takes are of this one lesson
 	ended     map[int64]int64
@@ -157,7 +158,14 @@ func (w *world) answer(r *http.Request) any {
 
 func (w *world) answerHolder(r *http.Request, id string, read func(any)) (answer any) {
 	var err error
-	generation, _ := strconv.ParseInt(r.URL.Query().Get("generation"), 10, 64)
+	generation, _ := strconv.ParseInt(r.Header.Get(apiclient.GenerationHeader), 10, 64)
+	if w.oldNodes {
+		query := r.URL.Query()
+		if delete(query, "heir"); len(query) > 0 {
+			return &apiclient.Error{Code: apiclient.CodeInvalid}
+		}
+		generation = 0
+	}
 	switch r.Method {
 	case http.MethodPut:
 		var h room.Holder

@@ -44,8 +44,8 @@ const (
 	// DraftKey encrypts the reports that relays have yet to write.
 	DraftKey = root + "draft-key"
 	Holders  = root + "holders/" // + ID
-	// Forgotten says when each spool last left the holders, so that its marker in an archive does not pass for lost history.
-	Forgotten = root + "forgotten/" // + ID
+	// Spools says when each was last among the holders, so that its marker in an archive does not pass for lost history.
+	Spools = root + "spools/" // + ID
 	// LeftOut holds the waits that restores have begun, for the relays of earlier stores.
 	LeftOut = root + "left-out"
 	// Versions has each cluster version that a relay's entry has had. None is ever deleted.
