@@ -11,7 +11,7 @@
 An admission or a new role did the same. Its visit was then finished with no length and marked `Void`, and was listed in a bill that had ended before it.
 
 **Fix:** an open visit no longer shows that a lesson goes on. Only a packet or a dial of the class within the last 15 s does, and otherwise the member's first packet begins the visit.
-A join at the owner has just stored such a packet. Any other change reads the owner's book, which is at most 13.5 s old while that owner has the store. `undoAdmissions` and `Void` are deleted, and so is the judge's exemption.
+A join at the owner has just stored such a packet. Any other change reads the owner's book, which is at most 13.5 s old while that owner has the store. `undoAdmissions` is deleted, and so is the judge's exemption. `Void` is [only read](void-visit-lengthens-its-lesson.md).
 
 **Options:** leaving every admission to its first packet needs no book, but adds a write to each, and messages go by the visit's start. Having the owner hold the event back fails if an heir with less evidence then withdraws one that has gone out.
 

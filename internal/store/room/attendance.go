@@ -63,6 +63,8 @@ type Stay struct {
 	Back Millis `json:"back,omitempty"`
 	// Admitted says that it began as its member came to count, or may have, so that the time before it was no gap.
 	Admitted bool `json:"admitted,omitempty"`
+	// Void is only read. An earlier program set it in an empty stay that it had announced for a lesson that was over.
+	Void bool `json:"void,omitempty"`
 	// Recorded says that the room had Record set at some time in it.
 	Recorded bool `json:"recorded,omitempty"`
 	// Bill is the Name of its LessonEnded, and Further is that event's: see BillsAgain. A stay that left the record in mid-lesson has neither.
@@ -178,6 +180,9 @@ func (r Room) NeedsRecorder(at time.Time) bool {
 // holdsLesson is false for an observer, who neither starts a lesson nor prolongs it.
 func (s Stay) holdsLesson() bool { return !s.Final && !s.Role.Watches() }
 
+// showsClass reports whether its lesson lasted until its end.
+func (s Stay) showsClass() bool { return !s.Role.Watches() && !s.Void }
+
 // Lesson is what the running lesson's stays and events carry.
 func (a Attendance) Lesson() Millis {
 	if a.Named {
@@ -273,7 +278,7 @@ func (r *Room) settle(before Millis, isOver func(Stay) bool) {
 		!slices.ContainsFunc(a.Stays, func(s Stay) bool { return s.holdsLesson() && s.From < before && !isOver(s) })
 	ended := a.Started
 	for _, s := range a.Stays {
-		if !s.Role.Watches() && (!ends || s.Final || isOver(s)) {
+		if s.showsClass() && (!ends || s.Final || isOver(s)) {
 			ended = max(ended, s.Until)
 		}
 	}

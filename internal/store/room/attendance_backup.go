@@ -100,7 +100,7 @@ func toRestore(saved []Stay) []Stay {
 }
 
 func (s Stay) restored() Stay {
-	return Stay{Member: s.Member, Role: s.Role, Lesson: s.Lesson, Recorded: s.Recorded, From: s.From, Until: s.Until, Estimated: s.Estimated || s.Unseen || s.Open(), EndHeard: s.EndHeard && s.hasExactEnd(), Final: true}
+	return Stay{Member: s.Member, Role: s.Role, Lesson: s.Lesson, Recorded: s.Recorded, Void: s.Void, From: s.From, Until: s.Until, Estimated: s.Estimated || s.Unseen || s.Open(), EndHeard: s.EndHeard && s.hasExactEnd(), Final: true}
 }
 
 // AddPart brings back what a part of this room's backup has, and the room lacks. It reads the room's pages only if it must.

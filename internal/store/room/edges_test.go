@@ -1,6 +1,7 @@
 package room
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 	"time"
@@ -87,6 +88,25 @@ func TestTheSilenceAtAFormerOwnerGivesNoVisitAnExactEnd(t *testing.T) {
 		}
 		if c.write((*Room).Release); strings.HasSuffix(c.events(), "[ann 0-10~]") != hasMoved {
 			t.Errorf("moved %t: %s", hasMoved, c.events())
+		}
+	}
+}
+
+// An earlier program took in Bob's admission 21 s after the lesson was over, and billed that with its true end.
+func TestAStoredVoidVisitLengthensNoLesson(t *testing.T) {
+	var saved Room
+	if err := json.Unmarshal([]byte(`{"v": 4, "id": "maths", "attendance": {"stays": [
+		{"m": "ann", "role": "tutor", "lesson": 1000, "from": 1000, "until": 9000, "bill": "1000_end", "final": true},
+		{"m": "bob", "role": "student", "lesson": 1000, "from": 30000, "until": 30000, "admitted": true, "void": true, "bill": "1000_end", "final": true}]}}`), &saved); err != nil {
+		t.Fatal(err)
+	}
+	stays := saved.Attendance.Stays
+	if at := saved.BillsAgain(stays, 0)[0].Events[0].At; at != 9000 {
+		t.Errorf("a repeat of its bill is dated %d", at)
+	}
+	for how, stays := range map[string][]Stay{"stored": stays, "restored": toRestore(stays)} {
+		if lesson := LessonsOf("maths", stays)[0]; lesson.Until != 9000 || len(lesson.Stays) != 2 {
+			t.Errorf("%s, it is %+v", how, lesson)
 		}
 	}
 }

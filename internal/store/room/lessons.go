@@ -39,7 +39,7 @@ func LessonsOf(roomID string, stays []Stay) (lessons []Lesson) {
 			lessons = append(lessons, Lesson{ID: LessonID{roomID, s.Lesson}, Until: s.Lesson})
 		}
 		l := &lessons[len(lessons)-1]
-		if l.Stays, l.Running = append(l.Stays, s), l.Running || s.holdsLesson(); !s.Role.Watches() {
+		if l.Stays, l.Running = append(l.Stays, s), l.Running || s.holdsLesson(); s.showsClass() {
 			l.Until = max(l.Until, s.Until)
 		}
 	}

@@ -27,7 +27,7 @@ func (r Room) BillsAgain(stays []Stay, since Millis) (bills []Batch) {
 			if i < 0 {
 				i, events = len(events), append(events, Event{Type: LessonEnded, At: s.Lesson, Name: name, Lesson: s.Lesson, Started: s.Lesson, Further: s.Further})
 			}
-			if events[i].Stays = append(events[i].Stays, s); !s.Role.Watches() || s.Further {
+			if events[i].Stays = append(events[i].Stays, s); s.showsClass() || s.Further {
 				events[i].At = max(events[i].At, s.Until)
 			}
 		}
