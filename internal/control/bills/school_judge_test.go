@@ -275,21 +275,22 @@ func (s *school) judgeVisits(v verdict, visits []room.Stay) {
 				reached[p.life] = p.at
 			}
 		}
-		if !slices.ContainsFunc(slices.Collect(maps.Values(reached)), func(at time.Time) bool { return !at.Before(until.Add(-accuracy)) }) {
+		if maps.DeleteFunc(reached, func(_ int, at time.Time) bool { return at.Before(until.Add(-accuracy)) }); len(reached) == 0 {
 			v.add("billed unheard", shown)
 		}
-		if barred := s.barredIn(visit); barred > accuracy {
+		if barred := s.barredIn(visit, slices.Collect(maps.Keys(reached))); barred > accuracy {
 			v.add("billed while barred", shown, " for ", barred)
 		}
 	}
 }
 
 // barredIn returns for how long of a visit its member did not count in its role, unless some relay heard them so by an older record.
-func (s *school) barredIn(visit room.Stay) (barred time.Duration) {
+// Only the lives that the visit can be of excuse it.
+func (s *school) barredIn(visit room.Stay, lives []int) (barred time.Duration) {
 	for i, st := range s.states[:len(s.states)-1] {
 		from, until := slices.MaxFunc([]time.Time{st.at, visit.From.Time()}, time.Time.Compare), slices.MinFunc([]time.Time{s.states[i+1].at, visit.Until.Time()}, time.Time.Compare)
 		if m, _ := st.Member(visit.Member); until.After(from) && (m.Waiting || m.Role != visit.Role) && !slices.ContainsFunc(s.truth.heard, func(p packet) bool {
-			return p.member == visit.Member && p.role == visit.Role && p.storedRole != p.role && within(p.at, from, until, room.LeaveAfter)
+			return p.member == visit.Member && p.role == visit.Role && p.storedRole != p.role && slices.Contains(lives, p.life) && within(p.at, from, until, room.LeaveAfter)
 		}) {
 			barred += until.Sub(from)
 		}
