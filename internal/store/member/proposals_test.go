@@ -2,14 +2,18 @@ package member
 
 import (
 	"bytes"
+	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -48,4 +52,25 @@ func TestAPostedProposalIsAppliedUnderALeaderAndHoldsUpNothingWithoutOne(t *test
 	halt(members[2])
 	eventually(t, "the loss of the leader", func() bool { return to.Lead() == 0 })
 	post()
+}
+
+func TestAFollowersProposalDoesNotWaitForItsDisk(t *testing.T) {
+	t.Parallel()
+	members := startThree(t)
+	tries := 0
+	eventually(t, "a write to pass a follower that is still syncing", func() bool {
+		tries++
+		follower, other := members[tries%3].etcd.Load(), members[(tries+1)%3].etcd.Load()
+		disk := private[sync.RWMutex](*private[storage.Storage](follower.EtcdServer, "r", "storage"), "mux")
+		disk.Lock()
+		defer disk.Unlock()
+		if follower.leads() {
+			return false
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), electionTimeout)
+		defer cancel()
+		put := putOf(fmt.Sprint(layout.Rooms, tries))
+		_, _ = follower.Put(ctx, put) // it cannot apply the write, and so has no answer
+		return !follower.leads() && len(must(other.KV().Range(t.Context(), put.Key, nil, mvcc.RangeOptions{})).KVs) > 0
+	})
 }
