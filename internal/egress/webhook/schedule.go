@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -38,7 +39,13 @@ type schedule struct {
 type lane struct {
 	queue
 	record
-	passing *delivery // in flight, past the window
+	passing []*delivery // sent past the window, and not yet overtaken
+}
+
+// hasPass reports whether an event may go past a full window. One that went behind others of its room leaves the pass to another room.
+func (l *lane) hasPass(d *delivery, someHang bool) bool {
+	return len(l.passing) == 0 || someHang && len(l.passing) < laneReserve ||
+		d.room.inFlight == 0 && !slices.ContainsFunc(l.passing, func(p *delivery) bool { return p.wentAlone })
 }
 
 // record is how the tries of one type or room are going.
@@ -72,6 +79,8 @@ type delivery struct {
 	sent  time.Time
 	tries int
 	index int // in its lane's queue, or -1
+	// wentAlone says that its room had nothing else in flight when it passed the window.
+	wentAlone bool
 }
 
 // isNews reports whether an event is recent, and nothing speaks against its room.
@@ -105,7 +114,7 @@ func (s *schedule) next(now, timeOfDay time.Time) *delivery {
 	}
 	d := s.unheld(now, timeOfDay)
 	if d != nil && s.inFlight < sharedInFlight && !s.window.hasRoom() {
-		d.lane.passing = d
+		d.lane.passing, d.wentAlone = append(d.lane.passing, d), d.room.inFlight == 0
 	}
 	if t := &s.trouble; d == nil && t.failing() {
 		if d = s.probe(now, timeOfDay); d != nil {
@@ -129,7 +138,7 @@ func (s *schedule) countInFlight(d *delivery, n int) {
 // unheld returns the first event of the lane that has the fewest in flight, among those that need not wait.
 func (s *schedule) unheld(now, timeOfDay time.Time) (best *delivery) {
 	shared := s.inFlight < sharedInFlight
-	open := shared && s.window.hasRoom()
+	open, someHang := shared && s.window.hasRoom(), s.window.someHang(now)
 	if s.retryDue(now) && open && !s.trouble.failing() {
 		best = s.retries.queue[0]
 	}
@@ -140,7 +149,7 @@ func (s *schedule) unheld(now, timeOfDay time.Time) (best *delivery) {
 		}
 		d := l.queue[0]
 		// One answer is enough to show that what fills the window only hangs.
-		mayPass := l.passing == nil && !s.window.queues && (l.failures == 0 || s.trouble.failures == 0) && d.isRecent(timeOfDay)
+		mayPass := l.hasPass(d, someHang) && !s.window.queues && (someHang || l.failures == 0 || s.trouble.failures == 0) && d.isRecent(timeOfDay)
 		if open || shared && mayPass || !shared && l.inFlight < laneReserve && d.isNews(timeOfDay) {
 			best = d
 		}
@@ -213,9 +222,7 @@ func (s *schedule) idleFor(now time.Time) time.Duration {
 // ended takes the outcome of a try.
 func (s *schedule) ended(d *delivery, result outcome, now time.Time) {
 	s.countInFlight(d, -1)
-	if d.lane.passing == d {
-		d.lane.passing = nil
-	}
+	defer s.freePasses()
 	t, kind, took := &s.trouble, s.types[d.event.Type], now.Sub(d.sent)
 	if !result.down {
 		othersWait := s.hasDue(now)
@@ -236,6 +243,12 @@ func (s *schedule) ended(d *delivery, result outcome, now time.Time) {
 	t.failures++
 	kind.failures++
 	d.room.failures++
+}
+
+func (s *schedule) freePasses() {
+	for _, l := range s.types {
+		l.passing = slices.DeleteFunc(l.passing, func(d *delivery) bool { return !slices.Contains(s.window.sent, d) })
+	}
 }
 
 // retry puts off an event that has failed, for at least as long as the receiver has asked.

@@ -91,3 +91,45 @@ func TestAReceiverThatIsDownHalfOfTheTimeGetsEventsWhenItIsNextUp(t *testing.T) 
 		}
 	})
 }
+
+func TestARoomWhoseRequestsHaveJustBegunToHangHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := hangingOn(t, "stuck")
+		s := r.sender(t.Context())
+		for n := range 8 {
+			e := event("stuck", n, "member.joined")
+			e.Data = json.RawMessage(`"stuck"`)
+			offer(t, s, e)
+		}
+		time.Sleep(time.Second)
+		offer(t, s, event("sound", 0, "member.joined"))
+		time.Sleep(time.Second)
+		if _, accepted, _ := r.counts(); accepted != 1 {
+			t.Error("the other room's event waits")
+		}
+	})
+}
+
+func TestOnceSomeRoomsAreSeenToHangARowOfThemHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := hangingOn(t, "stuck")
+		s := r.sender(t.Context())
+		for round := range 4 { // all before the first timeout
+			for n := range 1 + round {
+				offerLesson(t, s, fmt.Sprint("stuck", round, "-", n))
+				time.Sleep(time.Second)
+			}
+			offerLesson(t, s, fmt.Sprint("sound", round))
+			time.Sleep(time.Second)
+			if _, accepted, _ := r.counts(); accepted != 5*(round+1) {
+				t.Fatalf("round %d: %d events came", round, accepted)
+			}
+		}
+	})
+}
+
+func hangingOn(t *testing.T, room string) *receiver {
+	return newReceiver(t, func(body string) int {
+		return map[bool]int{true: -1, false: http.StatusOK}[strings.Contains(body, room)]
+	})
+}

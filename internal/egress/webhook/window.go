@@ -11,6 +11,8 @@ const (
 	firstWindow = 4
 	// mostGain is how many places one answer may add.
 	mostGain = 7
+	// hangsAfter is far more than the workers of one queue differ by.
+	hangsAfter = time.Second
 )
 
 // window bounds the requests in flight, since one that times out in a receiver's queue still takes its time.
@@ -23,11 +25,16 @@ type window struct {
 	quickest map[string]time.Duration
 	// queues says that the last answer was late.
 	queues bool
+	// hungAt is when a quick answer last overtook a request by hangsAfter.
+	hungAt time.Time
 }
 
 func newWindow() window { return window{size: firstWindow, quickest: map[string]time.Duration{}} }
 
 func (w *window) hasRoom() bool { return float64(len(w.sent)) < w.size }
+
+// someHang reports whether a full window is likelier to hold requests that hang than to show a queue.
+func (w *window) someHang(now time.Time) bool { return now.Sub(w.hungAt) < newsFor }
 
 // rest is for a sender with nothing to do. What its window has learnt is of a receiver that had other work.
 func (w *window) rest() { w.size = min(w.size, firstWindow) }
@@ -47,7 +54,11 @@ func (w *window) failed(d *delivery, took time.Duration) {
 
 // answered scales the window, over a round of answers, towards the size at which they would take the time that it aims for.
 func (w *window) answered(d *delivery, took time.Duration, othersWait bool) {
-	w.sent = slices.Delete(w.sent, 0, slices.Index(w.sent, d)+1)
+	place := slices.Index(w.sent, d)
+	if place > 0 && took < hangsAfter && d.sent.Sub(w.sent[0].sent) >= hangsAfter {
+		w.hungAt = d.sent
+	}
+	w.sent = slices.Delete(w.sent, 0, place+1)
 	best, known := w.quickest[d.event.Type]
 	if !known || took < best {
 		best = took
