@@ -8,6 +8,9 @@ import (
 // mostAhead pieces are read ahead for one request, and sparePieces for all together.
 const mostAhead, sparePieces = 8, 32
 
+// A reader that is pauseAfter slower than the archive loses what was read ahead, since an erasure may have removed that meanwhile.
+const pauseAfter = time.Second
+
 // pieces is a stored video, for one goroutine.
 type pieces struct {
 	index
@@ -50,7 +53,7 @@ func (p *pieces) ReadAt(into []byte, offset int64) (n int, err error) {
 
 // turnTo keeps as many reads going as the reader's pace needs. So a seek or a slow player costs none.
 func (p *pieces) turnTo(number int64) ([]byte, error) {
-	if p.run++; p.number < 0 || number != p.number+1 {
+	if p.run++; p.number < 0 || number != p.number+1 || time.Since(p.given) > 2*p.took+pauseAfter {
 		p.close()
 		p.run = 0
 	}

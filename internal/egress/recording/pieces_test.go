@@ -80,3 +80,18 @@ func TestReadingAheadEndsAtAMissingPieceAndFollowsASeek(t *testing.T) {
 		}
 	})
 }
+
+func TestADownloadThatWasPausedGetsNoFurtherPieceOfAnErasedVideo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := farVideo(30, -1, make(chan struct{}, sparePieces), &atomic.Int64{})
+		if most := must(take(t, p, 0, 10, 0)); most == 0 {
+			t.Fatal("nothing was read ahead")
+		}
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		p.read = func(int64) ([]byte, error) { return nil, fs.ErrNotExist }
+		if _, err := take(t, p, 10, 11, 0); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("the next piece gave %v", err)
+		}
+	})
+}
