@@ -47,6 +47,11 @@ func TestOnlyASpotlessLinkGetsFewerSignsOfLife(t *testing.T) {
 		if few := out.packets <= 6; few != c.few {
 			t.Errorf("%s: %d RTCP packets in a second", name, out.packets)
 		}
+		// Loss does not end a lull. Silence does, however many packets are sent into it.
+		from, lulled := viewer.SilentFrom()
+		if from != viewer.LastFeedback()+lull || lulled != (c.lastReported == packets) {
+			t.Errorf("%s: silent from %v after its last report (lull: %t)", name, from-viewer.LastFeedback(), lulled)
+		}
 	}
 }
 
