@@ -23,7 +23,7 @@ type Load struct {
 	Starved bool
 	// Saturated says that it is past its full load, so that other work may wait long for a processor.
 	Saturated bool
-	// Lagging says that a shard's ticks are so far apart, or its socket so full, that it misses its clients' packets.
+	// Lagging says that a shard's ticks are so far apart, or its socket or inlet so full, that it misses its clients' packets.
 	Lagging bool
 }
 
@@ -76,7 +76,7 @@ type meter struct {
 	from           time.Duration // when the window began
 	clocks         cpuClocks
 	used           cpuTimes // by then
-	drops          uint64   // of the socket, by then
+	drops          uint64   // of the socket and the inlet, by then
 	packets, bytes uint64   // sent by then
 	slept          time.Duration
 	overslept      time.Duration // the part of that which it did not ask for
@@ -116,7 +116,7 @@ func (s *shard) endWindow(now time.Duration) {
 		}
 		worked, priced = times.Worked(), times.Priced(s.engine.taken.Load())
 	}
-	ownCores, drops := s.engine.cores/float64(len(s.engine.shards)), s.stats.Counters[KernelDrops]
+	ownCores, drops := s.engine.cores/float64(len(s.engine.shards)), s.stats.Counters[KernelDrops]+s.inletDrops
 	cpu := float64(worked) / float64(elapsed)
 	window := capacity.Measure{
 		Elapsed: elapsed, Ticks: m.ticks, Busy: max(1-float64(m.slept)/float64(elapsed), cpu/ownCores), Overflowed: drops != m.drops,

@@ -258,6 +258,9 @@ func (s *Session) handleMedia(p *udp.Packet, kind transport.Kind, entered tunnel
 	case kind == transport.RTP:
 		if s.leg != nil {
 			s.peer.SetBackdating(p.Arrival - entered.At)
+			if until := s.leg.TakeDropped(); until != 0 {
+				s.noteDropped(until)
+			}
 		}
 		s.peer.ReceiveHeldRTP(entered.At, entered.Held, packet)
 	default:

@@ -63,6 +63,7 @@ type shard struct {
 	inboxesHeld int      // the first ones, where the tick before left the media of resting rooms
 	inboxesUsed int      // the next ones, by this tick
 	receivedAt  time.Duration
+	inletDrops  uint64
 	ticks       int // see countTick
 	tickedAt    time.Duration
 

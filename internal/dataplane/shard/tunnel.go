@@ -47,6 +47,7 @@ func (s *shard) receiveInlet() bool {
 	}
 	if batch.Dropped > 0 {
 		s.stats.Counters[DroppedStale] += uint64(batch.Dropped)
+		s.inletDrops += uint64(batch.Dropped)
 		s.core.Overflowed(now)
 	}
 	return true

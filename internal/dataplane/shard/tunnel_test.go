@@ -14,6 +14,7 @@ import (
 	"github.com/brightbay/brightrelay/internal/dataplane/udp"
 	"github.com/brightbay/brightrelay/internal/dataplane/wire"
 	"github.com/brightbay/brightrelay/internal/media"
+	"github.com/brightbay/brightrelay/internal/media/counter"
 	"github.com/brightbay/brightrelay/internal/transport"
 )
 
@@ -204,4 +205,45 @@ func TestACheckThroughTURNIsAnsweredWithTheRelayedAddress(t *testing.T) {
 	if mapped.String() != relayed.String() {
 		t.Errorf("the reply names %v", mapped)
 	}
+}
+
+func TestAShardWhoseInletOverflowsIsLagging(t *testing.T) {
+	r := newRig(t, 1)
+	a, b := r.pair(r.room(false))
+	r.hears(b, a)
+	s := r.engine.shards[0]
+	lagsAfter := func(bytes int) (lagging bool) {
+		s.call(func() {
+			s.endWindow(udp.Now())
+			for range bytes / 1000 {
+				s.inlet.Put(tunnel.Datagram{Data: make([]byte, 1000), At: udp.Now()})
+			}
+			s.receiveInlet()
+			s.meter.ticks = 1 // in a window of that length
+			s.endWindow(s.meter.from + media.TickInterval)
+			lagging = s.shared.lagging.Load()
+		})
+		return lagging
+	}
+	if fits, overflows, again := lagsAfter(socketBuffer/2), lagsAfter(2*socketBuffer), lagsAfter(0); fits || !overflows || again {
+		t.Errorf("lagging: %t with room to spare, %t after an overflow, and %t in the next window", fits, overflows, again)
+	}
+}
+
+func TestWhatAnEndedConnectionMayHaveHeldAgesFromThePacketBefore(t *testing.T) {
+	r := newRig(t, 1)
+	a, b := r.pair(r.room(false))
+	a.conn = r.socket()
+	leg := r.engine.Tunnels().Open(a.conn.Addr(), a.conn.Addr(), func() {})
+	r.until("its move to TURN", func() bool { a.send(a.check()); a.speak(); return a.session.tunnelled.Load() })
+	r.hears(b, a)
+	silent := media.DefaultBudget.MaxAge + 2*heardResolution
+	r.until("a silence", func() bool { return a.session.SinceMedia() > silent })
+
+	a.audioIndex++ // the connection held that one
+	held := uint16(a.audioIndex)
+	leg.NoteDropped(udp.Now())
+	r.hears(b, a)
+	b.send(b.sender.SealRTCP(nil, wire.AppendNACK(nil, b.answer.Sent[0].SSRC, a.answer.Sent[0].SSRC, []uint16{held})))
+	r.until("the NACK's refusal", func() bool { return r.engine.Stats().Media[counter.RefusedLate] == 1 })
 }

@@ -41,6 +41,17 @@ func (l *Leg) NoteReset() { l.reset.Store(true) }
 // WasReset reports whether NoteReset has been called.
 func (l *Leg) WasReset() bool { return l.reset.Load() }
 
+// NoteDropped says that a connection has ended, and that whatever it had received and not passed on is lost.
+func (l *Leg) NoteDropped(now time.Duration) { l.droppedUntil.Store(int64(now)) }
+
+// TakeDropped returns what NoteDropped has said since the last call, or zero.
+func (l *Leg) TakeDropped() (until time.Duration) {
+	if l.droppedUntil.Load() == 0 { // spares each packet a write
+		return 0
+	}
+	return time.Duration(l.droppedUntil.Swap(0))
+}
+
 // NoteExpiry says that the node is about to cut one of the leg's connections, to stop a late resend.
 func (l *Leg) NoteExpiry(now time.Duration) { l.expiredAt.Store(int64(now)) }
 

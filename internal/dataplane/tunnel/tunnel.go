@@ -78,7 +78,7 @@ type Leg struct {
 	ledger ledger
 
 	spread, stalled, wantsBond, reset atomic.Bool
-	expiredAt                         atomic.Int64
+	expiredAt, droppedUntil           atomic.Int64
 	repeated                          atomic.Uint64
 	client                            atomic.Pointer[netip.Addr]
 }

@@ -268,6 +268,7 @@ func (m *member) Close() error {
 	if client := m.client.Load(); client != nil && client.wasReset.Load() && b.intake == nil {
 		b.leg.NoteReset()
 	}
+	b.leg.NoteDropped(udp.Now()) // othersHeldSince no longer speaks for it
 	m.forget()
 	b.rotation.remove(m)
 	b.checks = slices.DeleteFunc(b.checks, func(c openCheck) bool { return c.from == m })

@@ -211,3 +211,17 @@ func TestAPacketOnABondSaysHowLongTheOtherConnectionsHaveHeldTheirs(t *testing.T
 		t.Error("an empty connection ages the others' packets")
 	}
 }
+
+func TestTheShardIsToldThatAConnectionsUnreadPacketsAreLost(t *testing.T) {
+	f := startWith(t, listenTCP(t), tunnel.NewHub())
+	conn := must(net.Dial("tcp", f.config.TCPAddress))
+	leg := f.config.Tunnels.Leg(f.check(t, must(clientOver(t, conn, bonded(f.Credentials("ada"))).Allocate())))
+	open := udp.Now()
+	if leg.TakeDropped() != 0 {
+		t.Error("it is told so of an open one")
+	}
+	_ = conn.Close()
+	if await(t, "the leg's end", leg.Closed); leg.TakeDropped() < open || leg.TakeDropped() != 0 {
+		t.Error("it is not told once")
+	}
+}
