@@ -37,7 +37,7 @@ With no delay, the same benchmark's packets fell from 102,000 and 93,000 to 74,0
 ## What went wrong
 
 - **Quick reads made writes seem late.** A node sends a call again after three times the mean of its answers, which reads now pulled down. 31 to 125 writes failed in four runs with 200 ms. Writes now have a mean of their own.
-- **That did not cure it whole,** as the 69 show. On such disks a write takes 0.55 s at the leader and up to 1 s through a follower, which narrows a node's window. I infer that slow reads used to drive nodes to the leader by their copies. Sending writes to the leader was not built: its intake would then have to carry all of them.
+- **That did not cure it whole,** as the 69 show. On such disks a write takes 0.55 s at the leader and up to 1 s through a follower, which narrows a node's window. I infer that slow reads used to drive nodes to the leader by their copies. Sending writes to the leader was not built: its intake would then have to carry all of them. Followers now [forward proposals at once](bugs/slow-disks-refuse-writes-through-a-follower.md).
 - **Each round dialled a member that was down,** with a handshake where the port still accepted. Handshakes were 7% of the members' CPU.
 - **Rounds that wait for no sync are too many.** On loopback they made a whole lesson about 5% dearer for the members, so they are paced.
 - **A test's cut let the question through,** since it knew raft's traffic by etcd's header for the sender. The answer was right, as the two members were a quorum. The question now has that header, and the test is unchanged.

@@ -14,7 +14,7 @@ The limit is the time that the backend needs for each event once. The model show
 ## The rule
 
 A window starts at 4 whenever its node has been idle. Each answer scales it, over a round, by the root of the aim over the time that it took. The aim is 9 s for a quick receiver.
-All nodes see the same queue, so their sum settles with no word between them. A timeout halves the window. One recent event of each type may pass it, to show that what fills it only hangs.
+All nodes see the same queue, so their sum settles with no word between them. A timeout halves the window. One recent event of each type may pass it, to show that what fills it only hangs. [More may now](bugs/hanging-room-fills-the-webhook-window.md), which the figures below are from before.
 
 | Workers, and time for each event | Burst | Nodes | Times the limit, before | After | Longest queue, before | After |
 | --- | --- | --- | --- | --- | --- | --- |
