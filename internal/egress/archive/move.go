@@ -165,7 +165,10 @@ func (m Move) Copy(ctx context.Context, fromLocation, toLocation string) (_ Copi
 		for _, name := range names { // again, since a repeat after the switch would leave them behind
 			folders = append(folders, string(notesOf(name.Kind)))
 		}
-		if err := c.pass(ctx, folders...); err != nil {
+		if err = c.pass(ctx, folders...); err == nil && m.Only != room.ReportsArchive {
+			err = copyMarkers(ctx, from.lister, to.lister)
+		}
+		if err != nil {
 			return c.copied, fmt.Errorf("the cluster still has its archive, and erasures wait for the copy until it is moved to or forgotten: %w", err)
 		}
 		if err := m.switchTo(ctx, from, target, names); err != nil {

@@ -154,3 +154,15 @@ func TestAMoveIsAHolderForAsLongAsItCopies(t *testing.T) {
 		})
 	}
 }
+
+// A spool that is down cannot mark the target itself.
+func TestAMoveTakesTheMarkersOfSpoolsAlong(t *testing.T) {
+	withMover(t, func(t *testing.T, m *mover) {
+		to, down := t.TempDir(), room.SpoolMarker{ID: "recorder-down", Generation: 7}
+		check(t, MarkSpool(t.Context(), must(Open(m.first)), down))
+		check(t, m.move(m.first, to, ""))
+		if markers := must(spoolMarkers(t.Context(), must(Open(to)))); !slices.Equal(markers, []room.SpoolMarker{down}) {
+			t.Errorf("the target has %v", markers)
+		}
+	})
+}

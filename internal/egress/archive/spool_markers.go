@@ -55,6 +55,15 @@ func MarkSpool(ctx context.Context, a Archive, own room.SpoolMarker) error {
 	return err
 }
 
+// copyMarkers is for a move, since a spool that is down cannot mark the target itself.
+func copyMarkers(ctx context.Context, from, to Archive) error {
+	markers, err := spoolMarkers(ctx, from)
+	for _, m := range markers {
+		err = cmp.Or(err, Ensure(ctx, to, markerName(to, m), nil))
+	}
+	return err
+}
+
 // withdrawMarkers leaves any that it may not remove, since the store knows that they are spent.
 func withdrawMarkers(ctx context.Context, place Archive, markers []room.SpoolMarker) {
 	for _, m := range markers {
