@@ -1,6 +1,6 @@
 # A room whose webhooks hung held up other rooms' for 15 s and more
 
-**State:** fixed, but for the case at the end. It came with [the window](../webhook-window.md), and was never released. No event was lost.
+**State:** fixed. It came with [the window](../webhook-window.md), and was never released. No event was lost.
 
 **Found by:** a model tester, with the real sender in virtual time.
 
@@ -16,4 +16,4 @@
 
 **What failed:** more passes alone made the 25 s into 75, since a type whose last try had failed still got none.
 
-**What is left:** if several rooms begin to hang at once, with no answer between, that looks like a queue, and others wait for the first timeout. With half of the rooms hanging the longest wait was 3 s, against 20 ms before the window.
+**What is left:** [rooms that begin to hang at once](rooms-that-hang-at-once-pass-for-a-queue.md).

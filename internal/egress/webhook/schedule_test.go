@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 )
 
 func offerLesson(t *testing.T, s *Sender, room string) {
@@ -124,6 +126,26 @@ func TestOnceSomeRoomsAreSeenToHangARowOfThemHoldsUpNoOther(t *testing.T) {
 			if _, accepted, _ := r.counts(); accepted != 5*(round+1) {
 				t.Fatalf("round %d: %d events came", round, accepted)
 			}
+		}
+	})
+}
+
+func TestSeveralRoomsThatBeginToHangAtOnceHoldUpNoOther(t *testing.T) {
+	var accepted int
+	synctest.Test(t, func(t *testing.T) {
+		r := hangingOn(t, "stuck")
+		s := r.sender(t.Context())
+		for n := range 8 {
+			offerLesson(t, s, fmt.Sprint("stuck", n))
+			time.Sleep(time.Second)
+		}
+		offerLesson(t, s, "sound")
+		time.Sleep(time.Second)
+		_, accepted, _ = r.counts()
+	})
+	knownbug.Expect(t, "rooms-that-hang-at-once-pass-for-a-queue", func(t testing.TB) {
+		if accepted != 5 {
+			t.Errorf("%d of 5 events came", accepted)
 		}
 	})
 }
