@@ -80,13 +80,14 @@ func (p *Planner) mayBeOverloaded(now time.Duration, peer string) bool {
 }
 
 // relievesOverload reports whether a move would be for the owner's load, whatever cause that shows as.
-func (p *Planner) relievesOverload(why Cause, owner string) bool {
+func (p *Planner) relievesOverload(now time.Duration, why Cause, owner string) bool {
 	r := p.Peers.LastReport(owner)
 	switch why {
 	case Congested, Uneven:
 		return r.Excess > 0 || r.Strain >= spentStrain
-	case Complaint, Overloaded:
-		return r.Queued || p.overload.common() && (r.Starved || r.Congested)
+	case Complaint, Overloaded: // the last relay takes a dead one's rooms as complaints, and no later report will say that its queue has gone
+		queued := r.Queued && p.Peers.HeardSince(now-shortageLasts, owner)
+		return p.Peers.Verdict(now, owner) != detect.Dead && (queued || p.overload.common() && (r.Starved || r.Congested))
 	case Deaf, Storeless: // a real cut from its clients ends a relay's congestion
 		return p.overload.common() && r.Congested
 	case Draining: // its loss outlasts a full network, and a few rooms less may cure that

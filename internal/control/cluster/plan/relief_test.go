@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/brightbay/brightrelay/internal/control/cluster/detect"
+	"github.com/brightbay/brightrelay/internal/lab/knownbug"
 	"github.com/brightbay/brightrelay/internal/store/room"
 )
 
@@ -102,4 +103,59 @@ func TestAHitchClosesARelayOnlyWhileItLasts(t *testing.T) {
 	if f.run(300 * time.Millisecond); f.Report(f.now).Limit == 0 || !f.takesNow() {
 		t.Errorf("it reports %+v", f.Report(f.now))
 	}
+}
+
+func TestTheLastRelayTakesTheRoomsOfOneThatDiedBehindAQueue(t *testing.T) {
+	for _, c := range []struct {
+		excess      int
+		allWereFull bool
+	}{{0, false}, {100, false}, {100, true}} {
+		f := newFixture(3)
+		if f.offer("n1", c.excess); c.allWereFull {
+			f.health.Congested, f.health.People = true, 100
+			f.starve(2, 100)
+		}
+		clear(f.reports)
+		f.run(time.Second)
+		complaining := map[string]room.Presence{}
+		for i := range 100 {
+			id := fmt.Sprint("n1-", i)
+			complaining[id] = room.Presence{Epoch: 1, Complaining: []string{"ann", "bob"}}
+			f.Complained(f.now, id)
+		}
+		if taken := f.takeFor(500*time.Millisecond, complaining); taken != 100 {
+			t.Errorf("%+v: it took %d rooms of 100", c, taken)
+		}
+	}
+}
+
+func TestASilentOwnersQueueHoldsBackNoComplaintForLong(t *testing.T) {
+	f := newFixture(3)
+	f.offer("n1", 0)
+	clear(f.reports)
+	f.run(shortageLasts + time.Second)
+	f.Complained(f.now, "n1-0") // too few rooms to call it dead
+	if f.takeFor(detect.TickEvery, map[string]room.Presence{"n1-0": {Epoch: 1, Complaining: []string{"ann", "bob"}}}) != 1 {
+		t.Error("the room stayed")
+	}
+}
+
+// Each subscriber's estimate then backs off, so the queue peaks every 2 s and never stands.
+func TestARelayWhoseVideoKeepsFillingItsNetworkOffersSomeOfIt(t *testing.T) {
+	f, offered := behindAQueue(0, 0)
+	for range 15 {
+		f.health.Queue, f.health.QueuedPlaces = 110*time.Millisecond, 1
+		f.run(700 * time.Millisecond)
+		offered = max(offered, f.Report(f.now).Excess)
+		f.health.Queue, f.health.QueuedPlaces = 0, 0
+		f.run(1300 * time.Millisecond)
+	}
+	if f.intake.strain < spentStrain {
+		t.Fatalf("its strain is only %v", f.intake.strain)
+	}
+	knownbug.Expect(t, "weak-network-keeps-its-video", func(t testing.TB) {
+		if offered == 0 {
+			t.Error("it offered nothing in 30 s")
+		}
+	})
 }

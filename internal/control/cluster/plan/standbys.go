@@ -167,7 +167,7 @@ func (l *lineup) relay(name string) *standby {
 	s.calm = r.Strain == 0 && !r.Congested
 	struggles := p.Peers.LastReport(name).Congested && p.Peers.HeardSince(l.now-replaceStandbyAfter, name)
 	s.useless = p.Peers.Silence(l.now, name) > replaceStandbyAfter && !p.mayBeBlip(l.now, name) && !struggles ||
-		p.lacksStore(l.now, name) && !p.relievesOverload(Storeless, name)
+		p.lacksStore(l.now, name) && !p.relievesOverload(l.now, Storeless, name)
 	if p.Draining() || p.shortage.starved(l.now) {
 		s.space = r.Capacity - r.Reserved
 	}

@@ -240,7 +240,7 @@ func (p *Planner) Decide(now time.Duration, wall time.Time, troubled map[string]
 			ignored++
 			continue
 		}
-		relieves := p.relievesOverload(why, h.Owner)
+		relieves := p.relievesOverload(now, why, h.Owner)
 		if relieves && !p.mayRelieve(now, h, why) {
 			continue
 		}
