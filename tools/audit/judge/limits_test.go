@@ -47,7 +47,7 @@ func TestTheChecksOfLimitsCanFail(t *testing.T) {
 		"sound just after a mute":         {record.Limits{NoAudio: true}, 100, 3000, 3001, []string{"muted"}},
 		"a picture during a later change": {record.Limits{NoVideo: true}, 101, 6000, 6001, []string{"muted"}},
 		"muted sound that was kept":       {record.Limits{NoAudio: true}, 100, 7500, 9200, []string{"muted"}},
-		"a screen's sound beside a mute":  {record.Limits{NoAudio: true}, 103, 4000, 4001, nil},
+		"a screen's sound beside a mute":  {record.Limits{NoAudio: true}, 103, 4000, 4001, []string{"muted"}},
 		"a voice beside a locked screen":  {record.Limits{NoScreen: true}, 100, 4000, 4001, nil},
 		"the sound of a locked screen":    {record.Limits{NoScreen: true}, 103, 4000, 4001, []string{"muted"}},
 		"a screen of one who waits":       {record.Limits{Waiting: true}, 103, 4000, 4001, []string{"waiting"}},
