@@ -1,5 +1,7 @@
 # Where the time goes at the peak
 
+[The latest runs](peak-after-0.7.md) have their own page, and so has [a stream's second](queue-readings.md#where-a-streams-second-goes).
+
 ## The questions for many machines
 
 `peak` needs about 500 cores, so one machine cannot say:

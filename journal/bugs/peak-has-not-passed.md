@@ -11,6 +11,6 @@ In the only run with the store on the relays, it lost its quorum for good.
 
 Version 0.6 then ran with default settings, and collapsed in the rush's first 5 s under its clients' own retries.
 
-**Fix:** [dials wait in line](../waiting-is-free.md), [the store has its own machines](../store-apart.md), and [one write moves a relay's rooms](../succession.md). With [one limit on intake](../intake.md) too, no join failed in the last two runs. [What still stands in the way](../where-the-time-goes.md#what-stands-in-the-way) has the next steps.
+**Fix:** [dials wait in line](../waiting-is-free.md), [the store has its own machines](../store-apart.md), and [one write moves a relay's rooms](../succession.md). With [one limit on intake](../intake.md), [one rule for the line](../here-or-not-now.md) and [relief](../relief.md), nobody failed or was refused in the last five runs. [What still stands in the way](../peak-after-0.7.md#what-stands-in-the-way) has the next steps.
 
 **Test:** none in `make test`. `tools/rig/peak` plays it on many machines.
