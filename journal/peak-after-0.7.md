@@ -83,16 +83,16 @@ In `peak-zone` the first people come 25 s before the rush, so its limit is 61 s.
 | Seconds billed twice; IDs with two bodies | None |
 | Repeated events | 0 to 64 of 238,000, where 0.7 repeated 60,330 |
 | Runs with no flag at all | `peak` of 460fd661, and `peak-zone` |
-| Flags at a generator that fell 5 s or more behind | 156, 1 and 549, each at one generator. Its own times are poor: it dates a packet before sending it. |
+| Flags at a generator that fell about 5 s or more behind | 156, 1 and 549, each at one generator. They are not traced. My guess is that a stalled client still sends to a relay that has closed its session, which the check takes for presence. |
 | Other flags | 7, on the 90 relays that were short of CPU |
 
-Six of those seven were billed from 20 to 23 s before their client had media. Their joins connected at a starved relay, whose log says `member joined`, and were then given up and dialled again. The seventh's first 10 s are not billed. **These are not traced further.**
+Six of those seven were billed from 19 to 23 s before their client had media. Their joins connected at a starved relay, whose log says `member joined`, and were then given up and dialled again. The seventh's first 10 s are not billed. **These are not traced further.**
 
 Identical held for 270 million packets in each run of `peak`, with none unjudged, and witnesses timed every resend that came too old. So the thousands of violations in earlier runs were most likely [the checker's](bugs/bench-blames-what-it-forgot.md).
 
 ## What stands in the way
 
-1. **On 40 of these machines, the tunnels.** A resting relay needs 105,000 packets a second of about 125,000, and 55% of them are media. Most of the rest are the clients' transport feedback, which browsers send too. The same people on 72 relays have a quarter of the join's p99, and a third of the late frames.
+1. **On 40 of these machines, the tunnels.** A resting relay needs 105,000 packets a second of about 125,000, and 57% of them are media. Most of the rest are the clients' transport feedback, which browsers send too. The same people on 72 relays have a quarter of the join's p99, and a third of the late frames.
 2. **The generators' hosts.** Between 2 and 13 of 120 fall behind in any run, and which cannot be told beforehand. So the bench gives no verdict.
 3. **A zone's loss still makes 3 to 8% of its resumes late.** One heir's last rooms came 2 s after its successions were stored, so its watch or its reads were held up. That is not traced.
 4. **A join's p99 is 1.5 s at best, against 1 s.** Late in the rush a join asks for two or three tickets, each by TLS. Dials to a dead zone's URLs wait for their timeouts.
