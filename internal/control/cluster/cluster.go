@@ -187,6 +187,7 @@ func (c *Cluster) Run(parent context.Context) error {
 		c.config.Log.Info("joined the cluster")
 		tasks.Go(func() { c.runTakeovers(ctx) })
 		tasks.Go(func() { every(ctx, detect.PingEvery, c.reviewSpace) })
+		tasks.Go(func() { every(ctx, rereadEvery, c.line.Reread) })
 		tasks.Go(func() { c.shareLinks(ctx) })
 		tasks.Go(func() { every(ctx, reach.UnheardEvery, c.reportUnheard) })
 		tasks.Go(func() { every(ctx, plan.WarnEvery, c.warnIfIsolated) })

@@ -25,6 +25,9 @@ const mostFailures, restAfterFailure, restInCrowd = 4, 100 * time.Millisecond, t
 // leastWait for space is left to a lesson, however long it has stood at the door.
 const leastWait = 2 * time.Second
 
+// rereadEvery is how long someone may wait for space, once a roommate has got in through another node.
+const rereadEvery = time.Second
+
 // joiner is a client that asks to be let into a room.
 type joiner struct {
 	claims token.Claims
@@ -84,7 +87,7 @@ func (c *Cluster) wait(ctx context.Context, j *joiner, rank line.Rank) (room.Roo
 	return j.room, j.err
 }
 
-// admitParties is the line's call to the store. A write starts from the record that the read gave, so a room is read once however long it waits.
+// admitParties is the line's call to the store. A write starts from the record that the read gave, so it needs no read of its own.
 func (c *Cluster) admitParties(parties []*line.Party[*joiner]) (outcome line.Outcome) {
 	type asked struct {
 		*line.Party[*joiner]

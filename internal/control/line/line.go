@@ -20,6 +20,8 @@ const (
 	keptFor = 5 * time.Second
 	// passingCalls at once carry the dials that pass the line. More such dials share the next.
 	passingCalls = 4
+	// restsPerReread keeps rereads to a twentieth of a slow store's time.
+	restsPerReread = 20
 )
 
 // ErrFull refuses a dial past MaxDials.
@@ -39,7 +41,7 @@ const (
 	Owned
 	// First is a new lesson's first write.
 	First
-	// Unplaced is a new lesson that has no space yet. It is in no call until Review lets it go on.
+	// Unplaced is a new lesson that has no space yet. It is in no write until Review lets it go on.
 	Unplaced
 )
 
@@ -54,7 +56,8 @@ type Line[D any] struct {
 	passing int // calls under way
 	window  window
 	// wrote says that the last call was a write. Reads and writes take turns.
-	wrote bool
+	wrote    bool
+	rereadAt time.Time
 }
 
 // placeKey gives a room one place for the dials that pass, and one for the others.
@@ -214,7 +217,8 @@ func (p *Party[D]) Done() {
 	for _, d := range p.dials {
 		close(d.served)
 	}
-	if p.place.busy, p.place.Memory = false, (Memory{}); len(p.place.waiting) == 0 {
+	p.place.Memory, p.place.unplacedAt = Memory{}, time.Time{}
+	if p.place.busy = false; len(p.place.waiting) == 0 {
 		delete(p.line.rooms, p.place.placeKey)
 	} else {
 		p.line.advance()
@@ -245,7 +249,7 @@ func (p *Party[D]) Next(rank Rank) {
 func (p *Party[D]) goBack() {
 	at := p.place
 	at.busy, at.Memory, at.waiting = false, p.Memory, append(p.dials, at.waiting...)
-	if at.isUnplaced() {
+	if at.endUnplaced(); at.isUnplaced() {
 		at.unplacedAt = time.Now()
 	}
 	at.dropGone()
@@ -286,6 +290,24 @@ func (l *Line[D]) Review(goesOn func(Memory) bool) {
 	if len(going) > 0 {
 		l.advance()
 	}
+}
+
+// Reread puts the Unplaced rooms that have no owner into one read. Nothing else tells this node that a roommate has got in through another.
+func (l *Line[D]) Reread(context.Context) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Since(l.rereadAt) < restsPerReread*l.window.reads.took {
+		return
+	}
+	for _, at := range l.rooms {
+		if !at.busy && !at.passes && at.Record.Owner == "" && at.isUnplaced() {
+			l.rereadAt = time.Now()
+			for _, d := range at.waiting {
+				d.rank = Unread
+			}
+		}
+	}
+	l.advance()
 }
 
 func inOrder[D any](places []*place[D]) []*place[D] {
@@ -346,7 +368,9 @@ func (l *Line[D]) begin(places []*place[D], reads bool, end func(Outcome, time.D
 	var parties []*Party[D]
 	timer := &callTimer{began: time.Now(), awaited: len(places)/2 + 1}
 	for _, at := range places {
-		at.endUnplaced()
+		if !reads { // a lesson goes on waiting for space while it is reread
+			at.endUnplaced()
+		}
 		p := &Party[D]{Room: at.room, Passes: at.passes, Reads: reads, Memory: at.Memory, line: l, timer: timer, place: at, dials: at.waiting}
 		for _, d := range p.dials {
 			p.Dials = append(p.Dials, d.value)
