@@ -30,6 +30,7 @@ type rush struct {
 	rooms                          map[string]record
 	dials, calls, writes, refusals int
 	longest                        time.Duration // of the calls
+	work                           float64       // in units
 	waits                          []time.Duration
 }
 
@@ -48,6 +49,7 @@ func (r *rush) pay(units float64) {
 	r.busyUntil = time.Now().Add(max(time.Until(r.busyUntil), 0) + time.Duration(units*float64(r.unit)))
 	wait := time.Until(r.busyUntil)
 	r.calls++
+	r.work += units
 	r.longest = max(r.longest, wait)
 	r.mu.Unlock()
 	time.Sleep(wait)
@@ -247,6 +249,16 @@ func TestARushOnASlowStoreCostsOnlyWaiting(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A store at 60% is never idle, so the cheaper the calls are, the more of them it takes. What they may cost in all is bounded here.
+func TestARushCostsASlowStoreLittleWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &rush{unit: 11700 * time.Microsecond}
+		if people := float64(r.play()); r.work/people > 2.92 {
+			t.Errorf("each person took %.3f units", r.work/people)
+		}
+	})
 }
 
 // One node of six has half of the rooms, and takes 4 s to accept a dial.
