@@ -101,8 +101,9 @@ func (n *node) paceHandshakes(pacer *shard.Pacer) func(*tls.ClientHelloInfo) (*t
 		ctx, cancel := context.WithTimeout(hello.Context(), tlsWaitsFor)
 		defer cancel()
 		return nil, n.watchers.skip(func(ctx context.Context) error {
-			queued := pacer.Waiting()
-			if err := pacer.Wait(ctx); err != nil || !queued || !connlimit.Abandoned(hello.Conn) {
+			queued, began := pacer.Waiting(), time.Now()
+			err := pacer.Wait(ctx)
+			if connlimit.NoteWait(hello.Conn, time.Since(began)); err != nil || !queued || !connlimit.Abandoned(hello.Conn) {
 				return err
 			}
 			pacer.Charge(-tlsPrice)

@@ -41,9 +41,9 @@ func Hold(client context.Context, tell func() bool) (_ context.Context, stop fun
 
 type arrival struct{}
 
-// Arrive notes in a dial's context that it has just reached the node.
-func Arrive(ctx context.Context) context.Context {
-	return context.WithValue(ctx, arrival{}, time.Now())
+// Arrive notes in a dial's context that it reached the node so long ago.
+func Arrive(ctx context.Context, ago time.Duration) context.Context {
+	return context.WithValue(ctx, arrival{}, time.Now().Add(-ago))
 }
 
 // SinceArrival is zero if the context has no such note.

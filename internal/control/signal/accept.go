@@ -22,6 +22,8 @@ type Dial struct {
 	Unusable bool
 	// Passed says that another node has passed it on, so it does not show that either.
 	Passed bool
+	// Waited is how long its connection stood in line for this node's processors.
+	Waited time.Duration
 	// Verified, unless nil, is called if the dial will wait with a valid token.
 	Verified func()
 	// Open completes the carrier's handshake.
@@ -62,7 +64,7 @@ func (h *Hub) Serve(ctx context.Context, dial Dial) (accepted bool) {
 	if isRefused {
 		return h.accept(c, dial.Refusal)
 	}
-	c.channel.Claims, c.present = known, line.Arrive(c.present)
+	c.channel.Claims, c.present = known, line.Arrive(c.present, dial.Waited)
 	c.beginReading() // to see if it goes
 	_, stop := line.Hold(c.present, c.tellQueued)
 	var passed bool

@@ -24,7 +24,7 @@ func (h *Hub) serveHTTP(w http.ResponseWriter, r *http.Request, passed bool) {
 	join, refusal := protocol.ParseJoin(r)
 	conn := connlimit.Conn(r.Context())
 	dial := Dial{
-		Join: join, Refusal: refusal, Passed: passed,
+		Join: join, Refusal: refusal, Passed: passed, Waited: connlimit.TakeWait(conn),
 		Unusable: r.Header.Get("Upgrade") == "", // a proxy may pass requests, and no WebSockets
 		Verified: func() { connlimit.Keep(conn) },
 		Open:     func() (Carrier, error) { return acceptWebSocket(w, r) },

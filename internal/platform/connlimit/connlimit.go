@@ -173,7 +173,8 @@ func unwrap(accepted net.Conn) (*conn, bool) {
 type conn struct {
 	net.Conn
 	listener *Listener
-	resting  atomic.Bool // from Release until its next byte
+	resting  atomic.Bool  // from Release until its next byte
+	waited   atomic.Int64 // a time.Duration
 	// The listener's lock guards these.
 	place  *list.Element // among the loose, or nil
 	closed bool

@@ -60,7 +60,8 @@ func (p *paced) fill(ctx context.Context) {
 func (p *paced) pass(ctx context.Context, conn net.Conn) {
 	ctx, cancel := context.WithTimeout(ctx, p.patience)
 	defer cancel()
-	if p.wait(ctx, conn) == nil {
+	if began := time.Now(); p.wait(ctx, conn) == nil {
+		NoteWait(conn, time.Since(began))
 		select {
 		case p.ready <- conn:
 			return
@@ -69,4 +70,19 @@ func (p *paced) pass(ctx context.Context, conn net.Conn) {
 	}
 	p.evicted.Add(1)
 	_ = conn.Close()
+}
+
+// NoteWait adds to the time that a connection has stood in line.
+func NoteWait(accepted net.Conn, took time.Duration) {
+	if c, ok := unwrap(accepted); ok {
+		c.waited.Add(int64(took))
+	}
+}
+
+// TakeWait returns that time once, since a later request on the connection has not stood there.
+func TakeWait(accepted net.Conn) time.Duration {
+	if c, ok := unwrap(accepted); ok {
+		return time.Duration(c.waited.Swap(0))
+	}
+	return 0
 }

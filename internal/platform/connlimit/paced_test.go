@@ -66,3 +66,18 @@ func TestANewcomerNeedNotWaitBehindOldConnectionsAndAFloodStaysOutside(t *testin
 		}
 	})
 }
+
+func TestAConnectionsTimeInLineIsToldOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := make(backlog, 1)
+		l := New(queue, 100).Paced(func(context.Context, net.Conn) error { time.Sleep(5 * time.Second); return nil }, time.Minute)
+		defer l.Close()
+		raw, _ := net.Pipe()
+		queue <- raw
+		accepted, _ := l.Accept()
+		NoteWait(accepted, time.Second)
+		if first, second := TakeWait(accepted), TakeWait(accepted); first != 6*time.Second || second != 0 {
+			t.Errorf("got %v, and then %v", first, second)
+		}
+	})
+}
