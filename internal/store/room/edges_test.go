@@ -110,3 +110,23 @@ func TestAStoredVoidVisitLengthensNoLesson(t *testing.T) {
 		}
 	}
 }
+
+// From 10 s Bob reaches only a standby that has no store. His owner hears nothing, and takes two changes of his role.
+func TestAnEmptyVisitLetsNoStandbyOverruleAnOwnerThatListened(t *testing.T) {
+	c := newLesson(Student)
+	c.join("ann/1")
+	c.join("bob/1")
+	c.pass(10)
+	c.silent["bob"] = true
+	for _, role := range []Role{Observer, Student} {
+		c.pass(3)
+		c.write(func(r *Room) { r.Members[1].Role = role })
+	}
+	c.pass(60)
+	c.finishAll()
+	want := c.bills()
+	c.write(func(r *Room) { r.AddLate(Entry{Hearing: Hearing{Spans: []Span{c.spanAs(Student, "bob", 0, 50)}}}) })
+	if c.bills() != want {
+		t.Errorf("%s became %s", want, c.bills())
+	}
+}

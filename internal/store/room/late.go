@@ -219,14 +219,19 @@ func (s Span) isLeftOver() bool { return s.Until <= s.From.add(accuracy) }
 
 // heardParts is lateParts with the short ones, and with all of a watcher's.
 func (r Room) heardParts(e Entry, span Span, stays, all []Stay) (parts []Span, undecided bool) {
+	overruled := never // the end of the last part of which an owner knew better
 	for _, part := range uncovered(span, stays) {
 		follows := func(test func(Stay) bool) bool {
 			return slices.ContainsFunc(stays, func(s Stay) bool { return s.Member == span.Member && s.From <= part.From && test(s) })
 		}
+		ownerKnew := func(s Stay) bool { // better than a standby. An empty stay does not change that.
+			return s.Until == part.From && s.hasExactEnd() && (!s.empty() || overruled == part.From)
+		}
 		switch {
 		case follows(func(s Stay) bool { return s.Open() || !s.Final && part.From <= s.due() }):
 			undecided = true
-		case follows(func(s Stay) bool { return s.Until == part.From && !s.empty() && s.hasExactEnd() }): // its owner knew better than a standby
+		case follows(ownerKnew):
+			overruled = part.Until
 			for _, owned := range e.Owned {
 				parts = append(parts, Span{From: max(part.From, owned.From), Until: min(part.Until, owned.Until)})
 			}
