@@ -14,11 +14,11 @@ The machine was busy. The load generator fell 0.1 to 0.8 s behind in most runs w
 
 | Case | Worst resume | At 57ca6be4 | |
 | --- | --- | --- | --- |
-| `bench resume`, at full size | 2.0 s | 1.8 s | No violation, but both were inconclusive, with a lag of 0.14 s. 279 rooms moved, against 282. |
+| `bench resume`, at full size | 2.0 and 1.6 s | 1.8 and 1.9 s | No violation, but all four were inconclusive, with a lag of 0.06 to 0.14 s. 279 rooms moved, against 282. |
 | A media port closes behind a queue | 1.1 s | 1.4 s | The relay names its port in both. |
 | A relay's TCP port goes silent | 0.8 s | 0.5 s | All rooms left within 12 s, and the relay named its URL. |
 | Two deaths 3 s apart, with a queue at every relay | 1.8 s | 2.1 s | |
-| Two deaths 2 s apart, with no queue | 1.8, 2.1 and 4.6 s | 0.7 s | The lag was 0.17, 0.21 and 0.77 s, against 0.09. A second run of the control collapsed, with a lag of 3 s. **This needs a quiet machine.** |
+| Two deaths 2 s apart, with no queue | 0.63 s | 0.63 s | With a lag of 4 ms. Runs that shared their cores took 1.8, 2.1 and 4.6 s, with a lag of 0.2 to 0.8 s. Of the control's, one took 0.7 s, and one collapsed with a lag of 3 s. |
 | Three relays of six run 0.7, and one of each kind is killed | 1.4 s | | |
 | The owner of two relays dies behind a queue | 1.6 s | 1.5 s | |
 | A download fills every client's own queue for a minute | 2.0 s | 1.2 s | 6 rooms of 50 moved, against 7, and none after the first 16 s. |
