@@ -228,6 +228,7 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [A visit's lesson, role and booking](visits.md)
 - [How many webhooks are sent at once](webhook-window.md)
 - [The speed of backups, downloads and erasures](commands-speed.md)
+- [Speed and the peak, after 0.7](speed-after-0.7.md)
 
 ## Testing and measuring
 
@@ -336,3 +337,9 @@ The exact rules behind the manual's pages on [the cluster](thresholds/cluster.md
 - [Testing the limits that lapse](testers-of-lapsing-limits.md)
 - [A tester of rooms' lives and stamps](testers-of-lives-and-stamps.md)
 - [A tester's look at one wish for each device](testers-of-wishes.md)
+- [A test of the fixes for clones, markers and pages](testers-of-clones-and-pages.md)
+- [A tester's check of the fixes to pending calls, admissions and reloads](testers-of-pending-calls.md)
+- [Testing relief, and the timing of WebSocket writes](testers-of-relief.md)
+- [Testing the line](testers-of-the-line.md)
+- [Testers of the packet path](testers-of-the-packet-path.md)
+- [Testing the read index, and the changes to backups, webhooks and links](testers-of-the-read-index.md)

@@ -169,7 +169,8 @@ Six rounds in turn on a busy machine agree: 22.2 to 33.8 ms before, and 23.3 to 
 
 ## The fourth attempt: a handshake of our own
 
-That handshake [was taken out again](dtls.md#a-client-of-our-own). The figures here still have it, unless they say otherwise.
+That handshake [was taken out again](dtls.md#a-client-of-our-own). The figures below still have it.
+Without it, **a join costs what it did in 0.7, as far as a noisy host shows:** 20.0, 21.4, 27.7 and 16.9 ms, in turn with 16.7, 18.5, 20.8 and 36.1. The client, which was the same program throughout, varied as much, and the relays took about 1.2 times its CPU in three runs of each.
 
 **The aim was 14 ms, and it is missed: a join costs 0.89 of f56a07b1's.** In turn on four cores of a quiet EPYC machine, 400 joins at 40 a second took 17.1, 18.3, 18.0 and 15.7 ms each, against 19.6, 17.9, 19.6 and 20.2.
 

@@ -159,6 +159,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A node cannot restart while its disk is frozen under its last member](restart-on-a-frozen-disk.md)
 - [Resuming misses 3 s when the leader of a store on very slow disks is lost](slow-disks.md)
 - [A node could exit when its frozen disk thawed](thaw-ends-the-node.md)
+- [Beside slow disks, nodes that wrote through a follower refused many changes](slow-disks-refuse-writes-through-a-follower.md)
 
 ## The store: partitions and overload
 
@@ -239,6 +240,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Between far regions, standbys stayed cold and a storeless owner kept its rooms](far-regions-fail-over-late.md)
 - [Between far regions, sound owners said that they had lost the store](far-relays-say-isolated.md)
 - [A page that woke from a freeze stopped its failover clock](woken-page-stops-its-clock.md)
+- [The last relay never took the rooms of one that died behind a queue](dead-relays-queue-holds-its-rooms.md)
+- [A relay that is cut from its clients while it has a queue fails over late](cut-in-front-of-a-queue.md)
 
 ## Rooms that moved for no good reason
 
@@ -306,6 +309,10 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [Relays with idle networks called them full, and took no lessons](idle-networks-pass-for-full.md)
 - [A rush overfills a network that fills on the way in](rush-fills-the-way-in.md)
 - [New lessons took the space that was kept for a death](waiting-lessons-take-the-slack.md)
+- [A relay whose network is too small for its video keeps every room](weak-network-keeps-its-video.md)
+- [A member waited for space while a roommate was in the lesson](roommate-waits-for-space.md)
+- [A saturated relay answers a crowd late](saturated-relay-answers-late.md)
+- [`bench overload` misses its bound on everyone's late frames](overload-misses-its-late-frames.md)
 
 ## Joining, reconnecting and changing device
 
@@ -396,6 +403,8 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A school takes over 8 s to be back after one dip](schools-take-over-8-s-after-a-dip.md)
 - [A member with a device on each side of a cut has two bursts](two-devices-have-two-budgets.md)
 - [A probe takes a policer's bucket for room, and pages break](probe-fools-a-policer.md)
+- [What a reset connection of a bond had held was resent late](late-resend-after-a-bonds-reset.md)
+- [A shard did not count TURN's overflow as lag](full-inlet-is-no-lag.md)
 
 ## Pictures in the browser
 
@@ -488,6 +497,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [During a rolling upgrade, the SDK did not load from the cluster's URL](sdk-through-a-balancer.md)
 - [A React page received videos that it never showed](videos-never-shown-still-come.md)
 - [After a return to a snapshot that no node notices, an erasure was done beside a full spool](unnoticed-snapshot-forgets-a-spool.md)
+- [In an upgrade, the SDK took 88 s to load from a node that could not reach the others](page-waits-for-unreachable-nodes.md)
 
 ## The Go client
 
@@ -583,6 +593,11 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A screen's sound that waited in TURN still left after a lock of the screen](screen-sound-waits-in-turn-past-a-lock.md)
 - [A school that stays tight floods its link when its share lapses](tight-school-floods-itself.md)
 - [Rare wrong bills that the model of bills found](rare-seeds-of-bills.md)
+- [An empty visit let a standby bill time that nobody was served](empty-visit-lets-a-standby-bill.md)
+- [A room whose webhooks hung held up other rooms' for 15 s and more](hanging-room-fills-the-webhook-window.md)
+- [If several rooms' webhooks begin to hang at once, others wait for the first timeout](rooms-that-hang-at-once-pass-for-a-queue.md)
+- [A deletion during an upgrade can raise a false doubt](upgrade-raises-a-false-doubt.md)
+- [A stored void visit lengthened its lesson](void-visit-lengthens-its-lesson.md)
 
 ## Lesson reports
 
@@ -741,6 +756,10 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [The `backup --from-disk` of 0.6 drops erasures, and exits 0](older-salvage-drops-erasures.md)
 - [The version was raised beside a paused recorder of 0.6](raise-beside-a-paused-recorder.md)
 - [A rollback to 0.7 after two crashes lost the running lessons' reports](rollback-loses-a-draft.md)
+- [An erasure waited for good for a spool that a node of 0.7 had forgotten](marker-revives-a-forgotten-spool.md)
+- [`archive move` left the markers of spools behind](move-leaves-spools-markers.md)
+- [A paused download could get 16 MiB more of an erased video](paused-download-outlasts-an-erasure.md)
+- [A recorder recorded nothing beside nodes of 0.7](recorder-refused-by-earlier-nodes.md)
 
 ## Security, and clients that misbehave
 
