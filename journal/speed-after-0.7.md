@@ -26,7 +26,7 @@ No other relay was measured, so nothing here compares us with one.
 
 ## Lost data and wrong answers
 
-Of the 18 such lines in the README, 11 are gone. Five have narrower cases left, and two were not begun. The model of bills passes 3,000 new seeds, with two exemptions fewer. The line on 0.6's salvage cannot be mended here.
+Of the 18 such lines in the README, ten are gone. Five have narrower cases left, two were not begun, and one is a fault of 0.6's own command. The model of bills passes 3,000 new seeds, with two exemptions fewer. Five other ranges had first shown 1 to 6 failures each, so rarer ones may remain.
 
 ## The testers
 
@@ -36,7 +36,7 @@ Each group of changes had a tester who had not written it, for about half an hou
 | --- | --- | --- |
 | [The packet path](testers-of-the-packet-path.md) | One, mended | [Resends that left late](bugs/late-resend-after-a-bonds-reset.md), mended |
 | [Relief](testers-of-relief.md) | One, mended: lessons that never resumed | Three, open |
-| [The line](testers-of-the-line.md) | Mended, as that page says | Two, open |
+| [The line](testers-of-the-line.md) | One, mended. And [`bench overload` passes less often](bugs/overload-misses-its-late-frames.md): 1 run of 6, from 3. | One, open |
 | [The store, webhooks and links](testers-of-the-read-index.md) | Three, mended but for [rooms that hang at once](bugs/rooms-that-hang-at-once-pass-for-a-queue.md) and a few refused writes | |
 | [Clones and pages](testers-of-clones-and-pages.md) | Four, mended. One kept a recorder from recording beside 0.7. | |
 | [Bills](testers-of-pending-calls.md) | One, mended: stored lessons changed their end | One mended, and one open |
@@ -47,6 +47,6 @@ Each group of changes had a tester who had not written it, for about half an hou
 
 - One round with mixed releases had a double bill, and a repeat with later metadata. Both fit 0.7's known bugs, but neither was traced.
 - Several new tests of the line and the store were never seen to fail without their fix.
-- The open bugs marked † in the README have no test. Seven of those are new.
+- The open bugs marked † in the README have no test. Six of those marks are new.
 - `peak-turnover` was not run, and nor was a backup at the peak.
 - The scripts of earlier releases' bugs were not played again.
