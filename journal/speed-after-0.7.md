@@ -20,7 +20,7 @@ This work followed [the first fixes](fixes-after-0.7.md), from 57ca6be4. Its aim
 | `plan/` ends smaller | **Missed:** it grew by about 1%. | |
 | A join's CPU is no worse than 0.7's; the aim is 14 ms | Level, within much noise. The aim is **missed.** | [A join's cost](join-cost.md) |
 | Streams a core are no fewer; the aim is 530 | About 3% more, and 25% more on TURN. The aim is **missed.** | [A stream's second](queue-readings.md), [TURN](cost-of-turn.md) |
-| An hour's export | About 7% less CPU, by profiles. Its benchmark failed on the quiet machine, with both builds, and nobody saw why. | [The commands](commands-speed.md) |
+| An hour's export | No sure gain: 14.5, 12.7 and 13.3 minutes on two quiet cores, in turn with 57ca6be4's 14.4, 13.2 and 13.7. Profiles had shown 7%. | [The commands](commands-speed.md) |
 
 No other relay was measured, so nothing here compares us with one.
 
@@ -37,16 +37,24 @@ Each group of changes had a tester who had not written it, for about half an hou
 | [The packet path](testers-of-the-packet-path.md) | One, mended | [Resends that left late](bugs/late-resend-after-a-bonds-reset.md), mended |
 | [Relief](testers-of-relief.md) | One, mended: lessons that never resumed | Three, open |
 | [The line](testers-of-the-line.md) | One, mended. And [`bench overload` passes less often](bugs/overload-misses-its-late-frames.md): 1 run of 6, from 3. | One, open |
-| [The store, webhooks and links](testers-of-the-read-index.md) | Three, mended but for [rooms that hang at once](bugs/rooms-that-hang-at-once-pass-for-a-queue.md) and a few refused writes | |
+| [The store, webhooks and links](testers-of-the-read-index.md) | Three. [Rooms that hang at once](bugs/rooms-that-hang-at-once-pass-for-a-queue.md) and [refused writes beside slow disks](bugs/slow-disks-refuse-writes-through-a-follower.md) are open. | |
 | [Clones and pages](testers-of-clones-and-pages.md) | Four, mended. One kept a recorder from recording beside 0.7. | |
 | [Bills](testers-of-pending-calls.md) | One, mended: stored lessons changed their end | One mended, and one open |
 
-**Every group's changes had brought a bug.** Nobody has tested the testers' mends, and they were not in any run of the peak. One of them changes how a follower of the store forwards writes.
+**Every group's changes had brought a bug.** Nobody has tested the testers' mends, and they were not in any run of the peak. The mend for slow disks had a data race, and was undone.
+
+## Runs of the tests
+
+| Run | Result |
+| --- | --- |
+| All of CI on 77a2e98a, at the lowest priority on a full machine | Two jobs failed, and both tests had been outdated: one played 4 s of a line that now waits 9, and one expected the old rule for a screen's sound. |
+| All of CI on 501e73f3 | The race detector found the race above. |
+| Half of the cores taken, on the store, its members and a part of the node | Passed. The recorder's two jobs failed only for want of SeaweedFS on my path. The run was then stopped. |
 
 ## Not done
 
 - One round with mixed releases had a double bill, and a repeat with later metadata. Both fit 0.7's known bugs, but neither was traced.
 - Several new tests of the line and the store were never seen to fail without their fix.
-- The open bugs marked † in the README have no test. Six of those marks are new.
+- The open bugs marked † in the README have no test. Five of those marks are new.
 - `peak-turnover` was not run, and nor was a backup at the peak.
 - The scripts of earlier releases' bugs were not played again.

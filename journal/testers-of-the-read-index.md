@@ -4,7 +4,7 @@ A model that wrote none of these changes had half an hour for them. It found no 
 
 ## Found
 
-- [Beside slow disks, nodes that wrote through a follower refused many changes](bugs/slow-disks-refuse-writes-through-a-follower.md)
+- [Beside slow disks, nodes that write through a follower refuse many changes](bugs/slow-disks-refuse-writes-through-a-follower.md). Its mend was later undone.
 - [A room whose webhooks hung held up other rooms'](bugs/hanging-room-fills-the-webhook-window.md)
 - [A paused download could get more of an erased video](bugs/paused-download-outlasts-an-erasure.md)
 

@@ -159,7 +159,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A node cannot restart while its disk is frozen under its last member](restart-on-a-frozen-disk.md)
 - [Resuming misses 3 s when the leader of a store on very slow disks is lost](slow-disks.md)
 - [A node could exit when its frozen disk thawed](thaw-ends-the-node.md)
-- [Beside slow disks, nodes that wrote through a follower refused many changes](slow-disks-refuse-writes-through-a-follower.md)
+- [Beside slow disks, nodes that write through a follower refuse many changes](slow-disks-refuse-writes-through-a-follower.md)
 
 ## The store: partitions and overload
 

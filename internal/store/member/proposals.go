@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -32,8 +31,6 @@ func filterMessages(etcd *etcdserver.EtcdServer, security *tls.Config) *singleAp
 	watchStreams(etcd, transport, security)
 	transport.Raft = promptRaft{etcd, appends}
 	*sender = appends
-	node := private[raft.Node](etcd, "r", "Node")
-	*node = directProposals{Node: *node, self: uint64(etcd.MemberID()), leader: etcd.Lead, send: transport.Send}
 	return appends
 }
 
@@ -49,23 +46,5 @@ func (r promptRaft) Process(ctx context.Context, m *raftpb.Message) error {
 	if err := r.EtcdServer.Process(ctx, m); !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
-	return nil
-}
-
-// directProposals forwards a follower's proposals at once. Raft would hand them to the loop that syncs the log, where
-// each waits for up to two syncs. A proposal has no term and promises nothing, so no disk need have anything first.
-type directProposals struct {
-	raft.Node
-	self   uint64
-	leader func() uint64
-	send   func([]*raftpb.Message)
-}
-
-func (n directProposals) Propose(ctx context.Context, data []byte) error {
-	leader := n.leader()
-	if leader == raft.None || leader == n.self || ctx.Err() != nil {
-		return n.Node.Propose(ctx, data)
-	}
-	n.send([]*raftpb.Message{{Type: new(raftpb.MsgProp), From: &n.self, To: &leader, Entries: []*raftpb.Entry{{Data: data}}}})
 	return nil
 }
