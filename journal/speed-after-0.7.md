@@ -48,7 +48,8 @@ Each group of changes had a tester who had not written it, for about half an hou
 | Run | Result |
 | --- | --- |
 | All of CI on 77a2e98a, at the lowest priority on a full machine | Two jobs failed, and both tests had been outdated: one played 4 s of a line that now waits 9, and one expected the old rule for a screen's sound. |
-| All of CI on 501e73f3 | The race detector found the race above. |
+| All of CI on 501e73f3 | The race detector found the race above, and the run was stopped. |
+| All of CI on 60a7e723 | One cold resume never came, which is [an older bug](bugs/no-standby-fills-a-small-link.md). The run was stopped to trace it. |
 | Half of the cores taken, on the store, its members and a part of the node | Passed. The recorder's two jobs failed only for want of SeaweedFS on my path. The run was then stopped. |
 
 ## Not done

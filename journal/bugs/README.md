@@ -242,6 +242,7 @@ Each entry has one bug's cause, its test and what the fix cost. Most are fixed. 
 - [A page that woke from a freeze stopped its failover clock](woken-page-stops-its-clock.md)
 - [The last relay never took the rooms of one that died behind a queue](dead-relays-queue-holds-its-rooms.md)
 - [A relay that is cut from its clients while it has a queue fails over late](cut-in-front-of-a-queue.md)
+- [A client with no standby connections gets more than a small link carries](no-standby-fills-a-small-link.md)
 
 ## Rooms that moved for no good reason
 

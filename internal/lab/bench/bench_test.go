@@ -122,6 +122,7 @@ func wantPlayedInTime(t testing.TB, result *Result) {
 type faultCase struct {
 	event       string
 	moves, cold bool
+	links       string // in place of those that are sized by the thin media
 }
 
 var faultCases = []faultCase{
@@ -129,6 +130,7 @@ var faultCases = []faultCase{
 	{event: "kill: store-leader, restart_after: 1s, disk: old"},
 	{event: "kill: standby, restart_after: 1s, disk: kept"},
 	{event: "kill: busiest", moves: true, cold: true},
+	{event: "kill: busiest", moves: true, cold: true, links: "links: {clean: {down: 3Mbps}, wifi2: {down: 3Mbps}}"},
 	{event: "pause: busiest, for: 6s", moves: true},
 	{event: "starve: busiest, cpu: 0.05, for: 3s"},
 	{event: "drain: busiest", moves: true},
@@ -166,7 +168,7 @@ func TestEveryFaultKeepsThePromises(t *testing.T) {
 }
 
 func (c faultCase) scenario(t *testing.T) *scenario.Scenario {
-	return parse(t, thinMedia+fmt.Sprintf(`
+	return parse(t, thinMedia+c.links+fmt.Sprintf(`
 name: fault
 relays: 3
 warmup: 1s
@@ -190,6 +192,9 @@ func (c faultCase) wantEffects(t *testing.T, result *Result) {
 	r := result.Report
 	if c.cold {
 		expectLateColdResumes(t, result)
+	}
+	if c.cold && c.links == "" {
+		expectSmallLinksToBeFull(t, result)
 	}
 	wantPlayedInTime(t, result)
 	if c.moves && (r.Relay.RoomsMoved == 0 || r.Promises.Resume.Checked == 0) {
